@@ -1,49 +1,47 @@
 # The journal
 
 This folder has a file for each key decision of the design, with what failed, and `bugs` has one for each bug. This page lists the bugs.
-Ids up to K67 were known of the release b7e22d2, up to K82 of d59e502, and up to K291 of a584703. Independent tests of that release and of its fixes found the later ones; [what those fixes cost](cost-of-the-fixes.md) has a page of its own. Those with N are of the redesign and its fixes. Independent tests found most others: of the core (A, C, D, E, J, O, T, V), the clients (B, L, M, F, S) and the operator's tools (I, P, Q).
+Ids up to K67 were known of the release b7e22d2, up to K82 of d59e502, and up to K291 of a584703. Independent tests of that release and of its fixes found the later ones; [what those fixes cost](cost-of-the-fixes.md), [the eased tests](eased-tests.md) and [the seeded liar](seeded-liar.md) have pages of their own. Those with N are of the redesign and its fixes. Independent tests found most others: of the core (A, C, D, E, J, O, T, V), the clients (B, L, M, F, S) and the operator's tools (I, P, Q).
 Stricter checks found those with R, and following leads or testing fixes those with G, H, U, W, X, Y and Z. A test's package is in brackets. The tests of open bugs are marked with `internal/machine/knownbug`.
 
 ## Open, wholly or in part
 
 | Id | What happens | State | Test | Journal |
 |---|---|---|---|---|
-| K641 | Dormant heads of several unlisted logs fill a relay, which then answers `retry` to all (caused by K410's fix) | open; the status names it and the remedy | `TestDormantHeadsOfSeveralLogsLeaveRoomForAListedOne` (custody) | [k641](bugs/k641-dormant-heads-fill-a-relay.md) |
-| K616 | After a theft, a log with no url loses the roots of its true heads below the pin | open | `TestTrueHashesOfALogWithNoURLOutliveAThiefsBranch` (sim), expected to fail | [k616](bugs/k616-theft-with-no-url.md) |
-| K615 | Auditors that join and outnumber the old ones end the pollen of a log that has shut down | open | `TestThePollenOfALogThatHasShutDownOutlivesALargerQuorum` (sim), expected to fail | [k615](bugs/k615-larger-quorum-ends-pollen.md) |
-| K613 (rest) | At the upgrade, a log with several keys gets one more budget for each past hour | open | none | [k613](bugs/k613-upgrade-splits-a-count.md) |
-| K610 (rest) | After a pin has replaced a branch, a forked head that was already folded or in the almanac is not judged again | open | none | [k610](bugs/k610-verdicts-outlive-their-branch.md) |
-| K574 | One JavaScript client's stuck storage holds up all others of the program (caused by K240's fix) | open | `TestInJavaScriptAStuckStorageHoldsUpNoOtherClient` (test/clients) | [k574](bugs/k574-a-stuck-storage.md) |
-| K573 | A checkpoint that is glued to an unpadded signature is refused, with the one before it | open | `TestACheckpointMayFollowAnUnpaddedSignatureOnItsLine` (headfile) | [k573](bugs/k573-glued-to-an-unpadded-signature.md) |
+| K743 | JavaScript clients of two networks on one storage disturb each other | open | expected to fail: `TestJavaScriptClientsOfTwoNetworksMayShareAStorage` (test/clients) | [k743](bugs/k743-two-networks-on-one-storage.md) |
+| K735 | A relay's TLS ticket links the rounds of a JavaScript client | open | allowed to fail: `TestNoTLSTicketLinksTheRequestsOfJavaScriptClients` (test/clients) | [k735](bugs/k735-tls-tickets.md) |
+| K734 (rest) | In joined files, a head behind an unusual prefix is passed over in silence | open | expected to fail: `TestInJavaScriptAHeadBehindAnyPrefixIsNotLostInSilence` (test/clients) | [k734](bugs/k734-quoted-or-wrapped-heads.md) |
+| K700 | On full cores, relays took slow custodians for dead and sent their backlogs again and again; sixty relays collapsed | partly fixed: that loop is cut, but it is not shown at full size, and clients' retries and a healing still add load (K48) | `TestSlowCustodiansAreNotSentABacklogAgainAndAgain` (custody) | [K700](bugs/k700-custody-resends-its-backlog.md) |
+| K641 (rest) | Dormant heads of dozens of logs, or of several that filled a relay together, fill it until its operator acts | open | expected to fail: `TestDormantHeadsOfAnyNumberOfLogsLeaveRoom` (custody) | [K641](bugs/k641-dormant-heads-fill-a-relay.md) |
+| K574 (rest) | A write that never ends holds up the program's other JavaScript clients (caused by K240's fix) | open | expected to fail: `TestInJavaScriptAStuckStorageHoldsUpNoOtherClient` (test/clients) | [k574](bugs/k574-a-stuck-storage.md) |
+| K198 (rest) | While the road stalls, each liar's heads can take 2 MiB at a hop. Nothing enforces the shares of the store, mirrors and peers | open | expected to fail, for the heads: `TestTheHeadsOfAllSendersShareOneRoomWhileTheRoadStalls` (flow) | [K198](bugs/k198-liars-fill-a-hop.md) |
+| K189 (rest) | A witness call with a signed fork keeps auditors on it if the log has no url, or a quorum has cosigned it. An auditor that has cosigned a fork needs a new key to cosign that log again, and on a growing log also to judge it | open | expected to fail: `TestAStrangersWitnessCallKeepsNoAuditorOnAForkOfALogWithoutAURL` (sim) | [k189](bugs/k189-kept-on-a-fork.md) |
+| K174 (rest) | Three auditors' disks at once still take a head whose receipt is under 2 s old, one that full relays have dropped, and settled heads' hashes | open: a fix for the 2 s was built and backed out | expected to fail: `TestAProvenHeadOutlivesHomesThatAreLostAtItsReceipt`, `TestAHeadThatRelaysHadNoRoomForExposesItsRivalAfterItsHomesLoseTheirDisksAtOnce` (sim) | [K174](bugs/k174-three-homes-lost.md) |
+| K172 (rest) | With 5% liars and two crashes, 0.59% of networks of 400 relays can lose acknowledged heads | open | expected to fail: `TestAHeadOutlivesTwoCrashesAtTheUnluckiestRelayOfFourHundred` (custody) | [K172](bugs/k172-one-liar-more.md) |
+| K171, K105 (rest) | An almanac head has its copies when acknowledged, but custody then frees it on the word of a holder that does not know that its page is damaged, or that lost it together with all its auditors and neighbours | open | expected to fail by chance: `TestCustodyFreesNoHeadOnTheWordOfHoldersWithADamagedPage` (sim); none for the lost contents | [K105](bugs/k105-page-just-after-loss.md) |
+| K613 (rest) | At the upgrade, a log with several keys gets one more budget for each past hour | open | expected to fail: `TestMarksOfAnEarlierReleaseAddUpThoughTheLogHasTwoKeys` (budget) | [k613](bugs/k613-upgrade-splits-a-count.md) |
 | K572 | A true head that is accused for want of a proof conflicts for good once its key is unlisted | open | `TestATrueHeadUnderAnUnlistedKeyConflictsNoMore` (client) | [k572](bugs/k572-accused-under-an-unlisted-key.md) |
-| K571 | Under the network's policy, a bystander's alarm outlasts the distrust of its log | open | `TestAPolicySaysThatALogIsDistrusted` (loglist) | [k571](bugs/k571-a-policy-cannot-distrust.md) |
-| K530 (rest) | Heads go uncounted if their home loses its disk, or stays down, within half a second | open | none | [k530](bugs/k530-marks-lost-in-a-crash.md) |
-| K514 | A sole auditor's new disk loses roots between two keys of a log without a url | open | `TestASoleAuditorsNewDiskRegainsRootsThatWereWitnessedUnderARemovedKey` (sim), expected to fail | [k514](bugs/k514-sole-auditor-between-keys.md) |
-| K482 (rest) | An upgraded auditor whose pledge is ahead of its stored tip takes an old pin for a new one | open | none | [k633](bugs/k633-backup-with-a-thiefs-tip.md) |
-| K378 (rest) | A restored auditor stays at its old tip and says ready, if the log is dark and no node can link that tip, or its pledge's key is removed | open | none | [k378](bugs/k378-backup-while-dark.md) |
+| K530 (rest) | Heads go uncounted if their home loses its disk, or stays down, within half a second | open | allowed to fail: `TestHeadsCountThoughTheirHomesLoseTheirDisksRightAfterKeepingThem` (sim) | [k530](bugs/k530-marks-lost-in-a-crash.md) |
+| K482 (rest) | An upgraded auditor whose pledge is ahead of its stored tip takes an old pin for a new one | open | expected to fail: `TestAnOldPinOverrulesNoTipOfAnUpgradedBackup` (sim) | [k482](bugs/k482-old-pin-at-the-upgrade.md) |
+| K378 (rest) | A restored auditor stays at its old tip, if the log is dark and no node can link that tip, or its pledge's key is removed. It is now unready, and says so | open | expected to fail: `TestABackupBelowAPledgeUnderARemovedKeyIsNotReady` (sim) | [k378](bugs/k378-backup-while-dark.md) |
 | K288 (rest) | A log that refuses some requests shows a `poll_error` four times as often (caused by the fix) | open | none | [k288](bugs/k288-refused-polls-are-repeated.md) |
 | K481 | A flood that fills the six minutes keeps other clients out | open | `TestAFloodThatOvershootsItsHalfKeepsNobodyElseOut` (relay) | [k481](bugs/k481-flood-beyond-its-half.md) |
 | K472 | `pollinate` misses shards of a private Rekor that its state names | partly fixed: a shard under another name than `baseUrl`, of which no head is held | `TestARekorsShardInUseIsKnownWithoutAHead` (cli) | [k472](bugs/k472-shards-that-the-state-names.md) |
 | K434 | Once a busy log had shut down, no new auditor or disk got ready (caused by K236's fix) | partly fixed: a successor keeps only one auditor's last hashes of a retired log | `TestAuditorsAreReplacedAfterABusyLogHasRetired` (sim) | [k434](bugs/k434-last-tips-of-a-retired-log.md) |
-| K400 | A retired log's confirmations that part above the tip are not compared | open | `TestTwoConfirmationsThatPartAboveTheTipAreCompared` (judge), expected to fail | [k400](bugs/k400-confirmations-above-the-tip.md) |
 | K385 | A CT log's origin changes when its address gets another key | open | `TestACTLogKeepsItsOriginWhenItsAddressGetsAnotherKey` (loglist) | [k385](bugs/k385-renamed-ct-log.md) |
-| K377 | A relay that missed a rekey has a live relay's parcels opened | open | `TestARelayThatMissedARekeyOpensNoParcelOfTheLiveOwner` (sim) | [k377](bugs/k377-missed-rekey-opens-parcels.md) |
 | K375 | The upgrade from store format 2 takes withholding reports back | open: that store lacks what a sound fix needs | `TestAReportOfWithholdingOutlivesTheUpgradeOfAStoreOfFormat2` (sim) | [k375](bugs/k375-upgrade-clears-withholding.md) |
-| K357 | After a thief's head, a pin did not bring cosigning back, and nothing said so | partly fixed: a running auditor follows the pin only after a restart or the new key that its `problem` asks for; the pin alone brings no pollen back | `TestAPinAfterATheftNamesTheRemedyThatBringsCosigningBack` (witness), with an expected failure for what is left | [k357](bugs/k357-pin-after-theft.md) |
 | K351 | One 429 with a long `Retry-After` got an honest log reported | partly fixed: a log that has not grown within `withholding` is still reported | `TestOneLongPauseGetsNoGrowingLogReported`, `TestAGrowingLogThatRenewsItsLongPauseIsReported`; `TestOneLongPauseGetsNoIdleLogReported` is expected to fail (sim) | [k351](bugs/k351-one-long-pause.md) |
 | K332 | After an overload of 480 nodes, the last heads can take over a minute more than the backlog's work | open | `TestOverloadOf480NodesMakesNoWorkAndHidesNoFork` (sim) | [k332](bugs/k332-last-heads-of-a-backlog.md) |
 | K331 | On a full road an old fork can miss the simulation's 20 s (also at a584703; no promise broken) | open; no fix tried | `TestOverloadMakesNoWorkAndHidesNoFork` (sim) | [k331](bugs/k331-slow-trips-on-a-full-road.md) |
 | K330 | A site that cannot call out but can make all copies goes on acknowledging | open; simulation only, no fix tried | `TestAForkThatASiteAcknowledgesWhileItCannotCallOutGetsOut` (sim) | [k330](bugs/k330-site-makes-its-own-copies.md) |
-| K320 | Auditors say ready with hashes under a key that the directory has forgotten | open | `TestAnAuditorIsNotReadyWithHashesUnderAForgottenKey` (sim, expected to fail) | [k320](bugs/k320-hashes-under-a-forgotten-key.md) |
 | K271 | A policy's key verified no note of a log with a bare ECDSA key | partly fixed: treepollen reads it back right; other programs still get only the CT key, as the format allows one line a key | `TestAPolicyTakesAllThatABareKeySigns`; marked: `TestAPolicysLineAloneVerifiesTheNotesOfABareKey` (head) | [k271](bugs/k271-policy-bare-key.md) |
 | K250 | Relays that could call only each other kept their leases and their forks | partly fixed: K330 is left | `TestASiteThatCannotCallOutLeavesItsHeadsToItsHeirs` (sim) | [k250](bugs/k250-no-way-out.md) |
 | K243 | Misdated evidence | partly fixed: a liar can backdate to 1970 | `TestOneRelayCannotBackdateEvidenceAtANodeThatCatchesUp` (ledger) | [k243](bugs/k243-misdated-evidence.md) |
-| K239 | A folded head is acknowledged, and stored nowhere | open: a fix was tried and backed out | `TestAFoldedHeadThatIsAcknowledgedIsStoredAgain` (sim) | [k239](bugs/k239-folded-head-durable.md) |
-| K225 | `TestSurvivesHonestQuirks` (mirror) failed in 2 of 1,400 runs, cause unknown | open | none | [k81](bugs/k81-front-ends-in-turn.md) |
-| K223 | docs/promises.md states two rules that K181 and K105 break | open until those are fixed: the rules stand, and the page names the breaks | none | [contradictions](contradictions.md) |
+| K225 | A log that spoils 70% of its answers can have its hashes copied over a minute late | open | allowed to fail: `TestSurvivesHonestQuirks` (mirror) | [k225](bugs/k225-hashes-late-under-all-quirks.md) |
+| K223 | docs/promises.md states two rules that K181 and K171 break | open until those are fixed: the rules stand, and the page names the breaks | none | [contradictions](contradictions.md) |
 | K220 | A relay that reaches only one of 400 others can need over 40 s to find it, with no known bound | open: did not show in 80 runs | allowed to fail: `TestHeadsFindTheOneRelayInReach` (mix) | [k220](bugs/k220-one-relay-in-reach.md) |
 | K219 | CI met its 25 minutes only with warm caches | open | none | [ci-time](ci-time.md) |
-| K216 | A client whose relays are all in a lost zone gets no acknowledgement. If all that answer have an old directory, a head under a new key is refused | open | none | [threat-model](../docs/threat-model.md#limits-of-exposure) |
+| K216 | A client whose relays are all in a lost zone gets no acknowledgement. If all that answer have an old directory, a head under a new key is refused | open | expected to fail, for a part: `TestAHeadUnderANewKeyOpensThoughAllRelaysHaveAnOldDirectory` (client) | [threat-model](../docs/threat-model.md#limits-of-exposure) |
 | K215 | The median acknowledgement takes 114 ms, against about 16 at d59e502, and a core takes 5,400 new heads a second against 8,200 | open | none | [performance](../docs/performance.md) |
 | K214 | The goals for cost are missed: a cold hand-in takes 3.0 to 3.7 ms for 2, and a mature one 1.3 ms for 0.3 | open | none | [performance](../docs/performance.md) |
 | K213 | The goals at full size are missed: the worst fork took 40 s for 5, 97.6% of hand-ins were acknowledged in 1 s for 99.9%, and the busiest relay is overloaded on its one core | open | none | [performance](../docs/performance.md) |
@@ -57,45 +55,33 @@ Stricter checks found those with R, and following leads or testing fixes those w
 | K205 | Places on the ring can be steered: by a false zone, by a name that d59e502 listed, or by a keeper that draws again | open | none | [threat-model](../docs/threat-model.md#the-chances-of-custody) |
 | K204 | Fifty addresses at 22 of 400 relays, or 22 liars, close rounds at will. After a lull, one liar can choose when a lone head leaves | open | expected to fail, for a part: `TestTheSameFiftyAddressesAtSeveralRelaysCloseNoRound` (mix) | [k204](bugs/k204-rounds-at-will.md) |
 | K203 | Hundreds of nodes on one machine take 35 to 45 s of all its cores to start | open | none | [the-beat](the-beat.md) |
-| K202 | A client's state grows while a log withholds. Above 256 auditors there is no full pollen, so one with its own choice of them may never let go | open | none | [k21](bugs/k21-never-proven.md) |
-| K201 | A relay that drags its answers holds a client for a minute a portion: a quarter of an hour for 250 heads | open | expected to fail: `TestARelayThatDragsItsAnswersHoldsNoBacklogForMinutes` (client) | [k201](bugs/k201-dragged-backlog.md) |
-| K200 | Cosigning of a log stops until an operator acts, if two processes with one key followed two branches, or a thief's head was cosigned (K357) | open | none | [loose-chains](loose-chains.md), [g9](bugs/g9-polled-past-a-removed-key.md) |
+| K202 | A client's state grows while a log withholds. Above 256 auditors there is no full pollen, so one with its own choice of them may never let go | open | expected to fail, for a part: `TestTheStateStaysSmallWhileALogWithholds` (client) | [k21](bugs/k21-never-proven.md) |
+| K200 | Cosigning of a log stops until an operator acts, if two processes with one key followed two branches, or a thief's head was cosigned (K357) | open | expected to fail, for a part: `TestAPinAfterATheftNamesTheRemedyThatBringsCosigningBack` (witness) | [loose-chains](loose-chains.md), [g9](bugs/g9-polled-past-a-removed-key.md) |
 | K199 | An auditor can stay unready while most auditors are dead. While three are dead, `/v1/heads` cannot say that a head is nowhere. With no auditor, hand-ins end in `retry` | open | expected to fail, for a part: `TestARestartedAuditorGetsReadyWhileMostAuditorsAreDead` (sim) | [k199](bugs/k199-unready-beside-dead-auditors.md) |
-| K198 | Each liar can make a hop hold 2 MiB beyond the road's share of memory. Nothing enforces the shares of the store, mirrors and peers | open | none | [road](../docs/road.md#limits) |
-| K197 | While one of three auditors is away, a relay fills its budget, goes on pulling heads that it has no room for, and then answers only `retry` | open | none | [zones-at-size](zones-at-size.md) |
+| K197 | While one of three auditors is away, a relay fills its budget, goes on pulling heads that it has no room for, and then answers only `retry` | open | expected to fail, for the pulling: `TestAFullRelayStopsPullingHeadsThatItHasNoRoomFor` (home) | [K197](bugs/k197-full-relay-goes-on-pulling.md) |
 | K196 | At 200 ML-DSA hand-ins a second on two cores, relays fall behind, lose their leases, and take 400 MiB for their 256 | open | none | [ml-dsa](ml-dsa.md) |
 | K195 | Auditors have no disk budget, so a log that withholds and signs without end fills their disks. A log can make every node keep 1 GB of evidence. A removed log's hashes stay for good | open | expected to fail, for a part: `TestALogThatWithholdsCannotFillAnAuditorPastItsDiskBudget` (sim) | [k195](bugs/k195-auditors-have-no-budget.md) |
 | K193 | Canaries miss a relay that spares them, drops only some heads or lies in tickets, and understate an old fork's time under overload | partly fixed: a restart clears no dropper | `TestARelayThatDropsStaysNamedWhenTheOnlyAuditorRestarts` (sim); none for the rest | [k193](bugs/k193-restart-clears-a-dropper.md) |
-| K192 | A colluding relay can lead a relay that reaches no auditor onto a fork. One that followed a misled auditor gives no proofs for over a minute | open | expected to fail, for a part: `TestARelayThatFollowedAMisledAuditorIsSoonBackOnTheTrueBranch` (sim) | [k192](bugs/k192-relay-stays-on-a-fork.md) |
-| K191 | An all-clear can be false: auditors behind a partition stay ready while they reach any peer, and a network that has lost most relays' disks passes for new | open | expected to fail: `TestAnAuditorThatReachesOnlyOneRelayGivesNoAllClear` (sim), `TestNewDisksGiveNoAllClearWhileTheNodesWithAForkAreSilent` (sim) | [k191](bugs/k191-false-all-clear.md) |
-| K190 | A log without a url can get two cosigned branches, by two first calls that both extend its pin. A departed auditor's pledge is not copied to new disks | partly fixed: a vote outlives its voter's disk | `TestAChosenFirstHeadOutlivesTheDiskOfAVoter`; expected to fail: `TestTwoFirstCallsThatExtendAPinBeginOneBranch` (sim) | [k190](bugs/k190-two-first-branches.md) |
-| K189 | A witness call with a signed fork, or a lie at the first poll, keeps an auditor on the fork. It then calls true heads conflicting | open | expected to fail: `TestAStrangersWitnessCallKeepsNoAuditorOnAFork` (sim), `TestALieAtItsFirstPollKeepsNoAuditorOnAFork` (sim) | [k189](bugs/k189-kept-on-a-fork.md) |
-| K188 | Relays refuse outsized heads, so their holder must make the evidence, and cannot if the log withholds. Clients fetch no piece over 320 KiB | open | none | [formats](../docs/formats.md#outsized-heads) |
+| K190 | A log without a url can get two cosigned branches, by two first calls that both extend its pin, or if all holders of a departed auditor's pledge lose their disks before its successor starts | partly fixed: a vote outlives its voter's disk | `TestAChosenFirstHeadOutlivesTheDiskOfAVoter`; expected to fail: `TestTwoFirstCallsThatExtendAPinBeginOneBranch`, `TestADepartedAuditorsPledgeOutlivesDisksLostInTurn` (sim) | [k190](bugs/k190-two-first-branches.md) |
+| K188 | Relays refuse outsized heads, so their holder must make the evidence, and cannot if the log withholds. Clients fetch no piece over 320 KiB | open | expected to fail, for a part: `TestAnOutsizedHeadOpensAsRelaysOpenHeads` (head) | [formats](../docs/formats.md#outsized-heads) |
 | K187 | Some forks are held but not proven: one larger than the public tree, an old one whose log withholds, and those of the smallest trees without tiles | open | expected to fail, for a part: `TestAnOldForkIsProvenThoughItsLogHasBegunToWithhold` (sim) | [k187](bugs/k187-held-but-not-proven.md) |
 | K186 | With 4 to 6 relays, acknowledged heads wait while only one is up | partly fixed: a custodian now remembers an owner's silence over a restart | expected to fail: `TestTheLastOfFourRelaysGetsAnAcknowledgedForkOut` (sim); passes: `TestHeirsThatRestartOftenStillTakeOverFromADeadOwner` (custody) | [k186](bugs/k186-heirs-that-cannot-take-over.md) |
 | K185 | A head that begins to conflict while it rests in custody is not moved ahead. Where over a fifth of offers vanish, a burst's last heads leave slowly | open | none | [road-switch](road-switch.md), [road-flow-control](road-flow-control.md) |
 | K184 | Across a split, a one-way path through two relays took 226 s, and longer ones can pass ten minutes | open | none | [threat-model](../docs/threat-model.md#limits-of-exposure) |
 | K183 | With all nodes on one core, receipts nearly stop for 20 s after a partition heals, and then stay at a third | open | none | [mending-from-memory](mending-from-memory.md) |
-| K182 | One liar that floods auditors can take half their time. Over 6,400 heads a second that one log does not answer for slow all logs | open | none | [road](../docs/road.md#limits) |
+| K182 | One liar that floods auditors can take half their time. Over 6,400 heads a second that one log does not answer for slow all logs | open | expected to fail, for the first: `TestOneOfFourRelaysTakesLittleOverAQuarterOfAFullRoad` (runner) | [K182](bugs/k182-one-relay-takes-half.md) |
 | K181 | A relay far past its capacity closes connections unread, also those that bring a fork | open | none | [overload](../docs/overload.md) |
 | K180 | Logs take equal turns in a backlog, so the busiest log's heads can wait five minutes on a slow road | open | none | [the-beat-goes-first](the-beat-goes-first.md) |
-| K179 | A relay's restart loses the heads that got `retry`, and forgets its crowd so far. One fork never came out that way | open | expected to fail, for a part: `TestARelaysRestartForgetsNoneOfItsCrowd` (sim) | [k179](bugs/k179-restart-forgets-a-crowd.md) |
+| K179 | A relay's restart loses the heads that got `retry`, and forgets its crowd so far. One fork never came out that way | open | expected to fail: `TestARelaysRestartForgetsNoneOfItsCrowd`, `TestARelaysRestartLosesNoForkThatGotRetry` (sim) | [K179](bugs/k179-restart-forgets-a-crowd.md) |
 | K178 | At full size the network collapsed, and did not recover within the run: at a cold peak of 110,000 a second, with 1,000 nodes, and in a partition on slow machines. Not run since K250 to K253 were fixed | open | none | [full-scale](full-scale.md) |
-| K177 | An auditor on a backup from before its first cosignature does not get the hashes that only stand-ins have | open by reading: did not show in a simulation | none | [key-tables](key-tables.md) |
 | K175 | `sign` assumes that all nodes are up and ready. An unsafe edition from a backup still spreads from a node that is as far behind | partly fixed: other nodes refuse the file | `TestAnEditionFromAnOldBackupIsNotTakenFromANodesFolder` (daemon); none for what is left | [k175](bugs/k175-unsafe-edition-from-a-file.md) |
-| K174 | A proven head is lost with its three homes | open | `TestAFoldedHeadExposesItsRivalAfterItsHomesLoseTheirDisksAtOnce` (sim) | [k174](bugs/k174-three-homes-lost.md) |
-| K173 | A node on a backup says ready without what only silent nodes have, if all that answer are old or empty too | open | expected to fail: `TestABackupIsNotReadyWithoutAHeadThatOnlyASilentAuditorHas` (sim) | [k173](bugs/k173-backup-passes-for-whole.md) |
-| K172 | With 5% liars and two crashes, up to 0.59% of networks of 400 relays can lose acknowledged heads. One liar more puts 55% of networks of 30 at risk | open | expected to fail: `TestAHeadOutlivesTwoCrashesThoughLiarsCrowdAmongItsCustodians` (custody) | [k172](bugs/k172-one-liar-more.md) |
-| K171 | A relay counts as the holder of a damaged almanac page until it has checked that page; it checks one every 2 s | open by reading: in simulation, with a small almanac, it was over within 40 s | none | [almanac](../docs/almanac.md#limits) |
-| K170 | A settled head is acknowledged after its copies are lost | open: a fix was tried and backed out | `TestNoSettledHeadIsAcknowledgedOnceItsCopiesAreLost` (sim) | [k170](bugs/k170-settled-without-copies.md) |
+| K173 | A node on a backup says ready without what only silent nodes have, if all that answer are old too | open: its file shows that it looks like a power cut with one dead node | expected to fail: `TestABackupIsNotReadyWithoutAHeadThatOnlyASilentAuditorHas` (sim) | [K173](bugs/k173-backup-passes-for-whole.md) |
 | K163 | Slow first start beside a liar | its one known cause is fixed (K249); the 330 starts were not repeated | `TestACustodianThatIsCutOffFromALiveOwnerWaitsForNoHeir` (custody) | [k249](bugs/k249-heirs-of-a-live-owner.md) |
-| K145 (rest) | Past 2,048 pieces of evidence for a log, a new disk may get fewer back, and a piece may return with another second head | open | none | [evidence](bugs/evidence-in-another-order.md) |
-| K105 | A page counts until the loss of its holders is noticed | open: a fix was tried and backed out | `TestNoHeadIsAcknowledgedFromAPageJustAfterItsHoldersAreLost` (sim) | [k105](bugs/k105-page-just-after-loss.md) |
-| K100, K130, K134 (rest) | A proven head can show as unresolved: while no home with its link answers, at a new auditor if the log has gone back, and at a restored auditor until its review | open | expected to fail, for a part: `TestANewAuditorKnowsAProvenHeadThoughTheLogHasGoneBack` (sim) | [k83](bugs/k83-led-onto-a-fork.md), [k82](bugs/k82-one-request-a-second.md), [k134](bugs/k134-restored-verdicts.md) |
-| K97 (rest) | A log that lies to one auditor and goes dark leads every auditor onto the fork for good | open | expected to fail: `TestALogThatLiesToOneAuditorAndGoesDarkMisleadsNoOther` (sim) | [k83](bugs/k83-led-onto-a-fork.md) |
+| K145 (rest) | Past 2,048 pieces of evidence for a log, a new disk may get fewer back, and a piece may return with another second head | open | expected to fail: `TestWhoeverHasReadALongListHasAsManyPieces` (ledger) | [evidence](bugs/evidence-in-another-order.md) |
+| K100, K130, K134 (rest) | A proven head can show as unresolved: while no home with its link answers, at a new auditor if the log has gone back and only one other had polled the head, and at a restored auditor until its review | open | none | [k83](bugs/k83-led-onto-a-fork.md), [k82](bugs/k82-one-request-a-second.md), [k134](bugs/k134-restored-verdicts.md) |
+| K97 (rest) | While a log that lied to one auditor stays dark, every auditor calls that head consistent | open | expected to fail: `TestWhileALogIsDarkOnlyTheAuditorThatItLiedToCallsTheForkConsistent` (sim) | [k189](bugs/k189-kept-on-a-fork.md) |
 | K85 (rest) | Parcels that only a few custodians have wait until their wiped owner's link has taken them in: 280 s at 5 KB/s | open | none | [custody-second-look](custody-second-look.md) |
 | K84 (rest) | An erased key share stays in its holder's files for two minutes, and in backups for good. With 4 to 6 relays, a kept parcel's shares cannot be erased. A stolen relay key opens kept parcels | open | expected to fail, for a part: `TestARelaysStolenKeyOpensNoParcelThatWasFreed` (custody) | [custody-files](custody-files.md), [custody](../docs/custody.md#limits) |
-| K83 (rest) | An idle log can have a victim's larger, forked head shown as consistent until its next checkpoint | open | expected to fail: `TestAForkThatAnIdleLogProvesOnlyForItsVictimIsNeverConsistent` (sim) | [k83](bugs/k83-led-onto-a-fork.md) |
 | K82 (rest) | A log that allows one request a second is judged in up to 52 s, against 41 s at b7e22d2 | open | none | [k82](bugs/k82-one-request-a-second.md) |
 | K76 (rest) | Public pages stay green while one relay's own heads are stuck. A liar can hide its problem, or keep auditors' pages yellow | open | none | [k76](bugs/k76-green-while-stuck.md) |
 | K73 (rest) | `Add` gives a bystander no error for a later head of a branch that it knows to be forked | open | expected to fail: `TestAddWarnsABystanderOfALaterHeadOfTheHiddenBranch` (client) | [k73](bugs/k73-add-hid-a-known-fork.md) |
@@ -106,15 +92,14 @@ Stricter checks found those with R, and following leads or testing fixes those w
 | K54 (clock) | After a large step of its clock a node is wrong for 15 to 30 minutes. A wild step that most auditors share is followed, and folds heads early | open | none | [k54](bugs/k54-editions-clock-cgo.md) |
 | K30, C11 (rest) | A log that tags with undated or falsely dated old heads is neither reported nor refused | partly fixed: it reads `unknown`. No rule can tell it from a replay | expected to fail: `TestALogThatTagsWithOldHeadsIsReported` (sim) | [k30](bugs/k30-tags-not-caught.md) |
 | C14 (rest) | Heads behind a stand-in can be short of copies until the next epoch | open | none | [c14](bugs/c14-stand-ins.md) |
-| Q11 (rest) | `--force` can go below three auditors, which leaves the hashes of folded heads on one or two disks | open | none | [q11](bugs/q11-down-to-one-auditor.md) |
-| B10 (rest) | A client gets no warning if every piece of evidence has a head that it cannot verify | open | none | [b10](bugs/b10-hidden-warning.md) |
-| F10 (rest) | After a lost disk, an auditor can count more forks than before, and date a fork later | open | expected to fail: `TestAForkKeepsItsDateThoughTheNewDiskThatMadeItAgainRestarts` (sim) | [f10](bugs/f10-forks-listed-again.md) |
-| I6 (rest) | If the directory has lost a log's key, a new disk gets nothing that the key signed. The last holder tries only one head of each arc to see whether others have them | open | expected to fail, for a part: `TestANewDiskGetsTheEvidenceUnderAKeyThatTheDirectoryHasLost` (sim) | [i6](bugs/i6-disks-while-unlisted.md) |
-| Q5 (rest) | After a keeper's key is lost, the first `sign` checks no removals | open | none | [q5](bugs/q5-first-edition-unchecked.md) |
+| B10 (rest) | A client gets no warning if every piece of evidence has a head that it cannot verify | open | expected to fail: `TestJavaScriptVerifiesEvidenceWhoseHeadHasSHA224` (test/clients) | [b10](bugs/b10-hidden-warning.md) |
+| F10 (rest) | After a lost disk, an auditor can count more forks than before; a date stays later if no holder answers | open | none | [F10](bugs/f10-forks-listed-again.md) |
+| I6 (rest) | If the directory has lost a log altogether, new disks in turn lose its hashes. Heads under a lost key go to no new disk, and their last holder tries one head of each arc | open | expected to fail: `TestTheHashesOfALogThatTheDirectoryHasLostOutliveNewDisksInTurn` (sim) | [I6](bugs/i6-disks-while-unlisted.md) |
+| Q5 (rest) | After a keeper's key is lost, the first `sign` checks no removals | open | expected to fail: `TestTheFirstEditionAfterALostKeyIsCheckedLikeAnyOther` (nodedir) | [q5](bugs/q5-first-edition-unchecked.md) |
 | U3 (rest) | A relay can keep a backlog that its uplink cannot carry in ten minutes, since the link's trial stops growing at a backlog of 80 to 330 MB | open | none | [u3](bugs/u3-slow-uplink.md) |
 | U3 (cost) | A flood of valid heads can cost a live relay on a slow link its lease. Its heirs then read its pending heads, with no crowd | open | allowed to fail: `TestAFloodOnASlowUplinkShowsNoPendingHeadToHeirs` (sim) | [u3](bugs/u3-slow-uplink.md) |
 | M1, S8, W6 | Closed only by ending support: clients of b7e22d2 fill up and can miss a fork. In an upgrade, old and new nodes do not talk, so forks wait for its end | open | none | [m1](bugs/m1-old-clients.md) |
-| K159 | On full cores, an edition starts an overload that outlasts it | open, cause unknown | none; `zones/third-replaced` at 1,000 a second on eight cores | [zones-at-size](zones-at-size.md) |
+| K159 | On full cores, an edition starts an overload that outlasts it | open: a serving node now paces its pulls, but the overload still shows | none for the overload; `zones/third-replaced` with 40 nodes at 250 a second on three cores | [K159](bugs/k159-an-edition-lifts-every-brake.md) |
 | K142 | An auditor that restarted soon after a network's founding waited for a dead relay | fixed, unless d59e502 founded it or the auditor lost its disk in those seconds: then it cannot know | `TestAnAuditorCountsTheNewDisksBesideWhichItCaughtUp` (feed) | [k142](bugs/k142-half-founded.md) |
 | K141 | At full size, a slow log multiplies the auditors' work, and can take one past its 1 GiB | partly fixed: every auditor still examines and compares each unresolved head | `TestASlowLogGetsEachQuestionOnceAndFewAtATime`; the rest has no test | [slow log](a-slow-log-got-more-work.md) |
 | K48 | With too few cores the network falls behind, and forks wait | open: the scenarios no longer excuse it; on one core 8 of 11 overload cases miss a goal | expected to fail: `TestAFullRelayReadsAForkThatItsMirrorCannotJudge` (intake) | [k48](bugs/k48-overload.md) |
@@ -122,7 +107,6 @@ Stricter checks found those with R, and following leads or testing fixes those w
 | K89 | A small shortage starves the busiest relays, and a slow door kept a burst's first clients waiting | the door is fixed; the road partly: the busiest relay is 39 to 45 s behind, and was 67 | expected to fail: `TestACrowdedRoadStarvesNoRelay` (mix); `TestTheFirstClientsOfABurstAreServedWithinASecond` (intake), `TestAHeadThatIsDrawnAgainKeepsItsPlace` (flow) | [k89](bugs/k89-shortage.md) |
 | K70 | After a burst or an outage, the backlog sustained itself | partly fixed: it shrinks, but near capacity the busiest relay drains too slowly (K89), and on one core the store's mending after a partition held up the drain (no test) | `TestALateReceiptCountsOnce` (flow), `TestOverloadMakesNoWorkAndHidesNoFork` (sim) | [switch](road-switch.md), [cases](overload-cases.md) |
 | K28 | An honest log was reported as tagging | partly fixed: stale polls with neither signed times nor HTTP dates | `TestAStaleFirstAnswerDatesNoHead`, `TestStaleFirstAnswersOfDifferentSizesDateNoHead`, `TestReplaysOfFoldedHeadsCountOnce`, `TestACacheThatGoesStaleInMidRunGetsNoLogReported`; expected to fail: `TestACacheThatStaysStaleGetsNoLogReported` (sim) | [k28](bugs/k28-honest-log-reported-as-tagging.md) |
-| ST1 | A proof at relays counts for nothing once its auditor's key has left the directory | open | expected to fail: `TestAProofAtRelaysOutlivesTheKeysAndDisksOfItsHomes` (sim) | [st1](bugs/st1-void-stamps.md) |
 | K58 | Nobody independent had checked that the tests are as strict as before | compared, and what was looser without need is restored; the `full-*` scenarios were not run again | `TestUnresolvedHeadsMustReachEveryAuditor`, `TestOnlyTheLossOfAllThreeHomesExcusesAnOldHead` (check) | [k58](bugs/k58-strictness.md) |
 
 [K58](bugs/k58-strictness.md) also lists the limits that the redesign added to the docs. Each counts as a bug. Those that no row here names have no test yet.
@@ -148,6 +132,63 @@ The [threat model](../docs/threat-model.md#what-no-design-avoids) argues that no
 
 | Id | What happens | State | Test | Journal |
 |---|---|---|---|---|
+| K798 | After the upgrade, a staying auditor was unready while another was leaving (caused by K790's fix) | fixed | none; checked on real processes | [k798](bugs/k798-a-staying-auditor-waits.md) |
+| K797 | A new key and a true pin made all auditors leave their branch (caused by K357's fix) | fixed | `TestANewKeyAndATruePinMakeNobodyLeaveWhileProofsAreDown` (sim) | [k797](bugs/k797-leaving-without-a-fork.md) |
+| K796 | A plain restart left an auditor unready, as if on a backup (caused by K378's fix) | fixed | `TestAPledgeThatACallTookPastTheTipIsNotTakenForABackups` (sim) | [k796](bugs/k796-a-call-past-the-tip.md) |
+| K795 | Restarts spread a fork of an idle log (caused by K792's fix) | fixed | `TestRestartsSpreadNoForkOfAnIdleLog` (sim) | [k795](bugs/k795-new-at-every-restart.md) |
+| K794 | Auditors left the pollen's branch while one of its cosigners was down (caused by K189's fix) | fixed | `TestNobodyLeavesThePollensBranchWhileOneOfItsCosignersIsDown` (sim) | [k794](bugs/k794-leaving-the-pollens-branch.md) |
+| K793 | While a log served an older checkpoint, auditors that replaced two dead ones were ready without the survivor's later hashes | fixed: they and the survivor wait, and `problem` names the log. Not covered: a removal first seen in the start that upgrades the store | `TestAuditorsThatReplaceTwoDeadOnesAreReadyOnlyWithTheSurvivorsHashes` (sim) | [K793](bugs/k793-one-survivor-and-a-stale-log.md) |
+| K792 | A new auditor that restarted just after its first poll of a log that had gone back never took the later hashes | fixed | `TestANewAuditorThatRestartsAfterItsFirstPollTakesTheHashesThatALogNoLongerShows` (sim) | [k792](bugs/k792-new-auditor-restarts.md) |
+| K791 | A leaving relay could make up a departed auditor's pledge, and a leaver's archive made a sole auditor ready | fixed | `TestALeavingRelayCannotMakeUpAPredecessor`, `TestTheOnlyAuditorCountsNoArchiveOfALeavingRelay` (sim) | [k791](bugs/k791-liars-without-leavers.md) |
+| K790 | Successors were ready before they had cosigned a log that has shut down, so removing the leavers ended its pollen | fixed | `TestThePollenOfALogThatHasShutDownOutlivesLeaversThatGoOnceAllAreReady` (sim) | [k790](bugs/k790-ready-before-cosigning.md) |
+| K780 | After the upgrade, successors said ready without their leavers' hashes | fixed | `TestNoStoredNoteStandsForALeaversHashes` (home) | [K780](bugs/k780-leavers-across-the-upgrade.md) |
+| K750 | When CPU was short, a fork waited up to 49 s behind a flood of large hand-ins from its own address | fixed | `TestAnOrdinaryHandInPassesAFloodFromItsOwnAddress` (backlog), `TestAHeadThatIsReadLateSaysHowManyCameWithIt` (intake) | [K750](bugs/k750-behind-a-flood-from-its-address.md) |
+| K749 | After a neighbour's new disk, an old settled head was sealed at every hand-in (caused by K170's fix) | fixed | `TestOldEntriesAreConfirmedOnceAWipedNeighbourHasThemAgain` (feed) | [k749](bugs/k749-survey-asked-once.md) |
+| K748 | On a slow link, settled heads got `retry` (caused by K170's fix) | fixed | `TestARecountThatWaitsForAnOpenCallHasTimeForItsOwn` (feed) | [k748](bugs/k748-recount-on-a-slow-link.md) |
+| K747 | After a relisting, one relay could lack a log's last heads, and so its pollen | fixed | `TestARelayThatBringsTheEditionGetsTheLastHeadsOfALogThatIsListedAgain` (judge) | [K747](bugs/k747-relisted-log-without-last-heads.md) |
+| K746 | An auditor on a forked, retired log's other branch never got ready on a new disk | fixed | `TestAuditorsOnTwoBranchesOfARetiredLogGetReadyOnNewDisks` (sim) | [K746](bugs/k746-other-branch-never-ready.md) |
+| K745 | New auditor disks forgot which heads were polled, so a dark log lost its pollen | fixed | `TestThePollenOfADarkLogOutlivesItsBlocksAndNewDisks` (sim) | [K745](bugs/k745-new-disks-forget-polls.md) |
+| K744 | A keeper's hand-over failed while a node's keys overlapped | fixed | `TestAHandOverNotesBothKeysOfAnOverlap` (directory) | [k744](bugs/k744-hand-over-in-an-overlap.md) |
+| K742 | A removed node that still ran gave an all-clear for good | fixed | `TestARemovedNodeIsNotReady` (sim) | [k742](bugs/k742-a-removed-node-gives-an-all-clear.md) |
+| K741 | After any fork of a log without tiles, successors behind an older head were ready without the leavers' hashes | fixed | `TestAnOldForkEndsNoWaitOfASuccessorWhoseOlderTipNobodyCanPlace` (sim) | [k741](bugs/k741-dispute-taken-for-a-root.md) |
+| K740 | New disks in turn lost the report of tagging on an unlisted log | fixed | `TestAReportOfTaggingOutlivesNewDisksWhileItsLogIsUnlisted` (sim) | [K740](bugs/k740-report-of-an-unlisted-log.md) |
+| K739 | A new conflict was told only after the wait for the client's other heads | fixed | `TestNoOtherHeadsWaitDelaysANewConflict` (client) | [k739](bugs/k739-conflict-waits-for-others.md) |
+| K738 | The documented `verify` command saw only the first page of forks | fixed | none; only an example changed | [k738](bugs/k738-verify-saw-one-page.md) |
+| K737 | JavaScript refused a CT head with a spare byte after its signature | fixed | `TestInJavaScriptBytesAfterACTHeadsSignatureHideNoHead` (test/clients) | [k737](bugs/k737-spare-bytes-in-javascript.md) |
+| K736 | A witness's cosignature of an irregular head did not verify | fixed | `TestTheCosignatureOfAnIrregularHeadVerifiesOnTheLogsText` (witness) | [k736](bugs/k736-cosignature-of-an-irregular-head.md) |
+| K734 | A quoted head, or one in wrapped base64, was lost in silence from joined files | fixed | `TestNoHeadOfJoinedFilesIsLostInSilence` (test/clients) | [k734](bugs/k734-quoted-or-wrapped-heads.md) |
+| K733 | `verify` refused the evidence that `pollinate` had saved for a private Rekor | fixed, but for standard input | `TestEachCommandKnowsTheShardOfAPrivateRekorThatItsFilesName` (cli) | [k733](bugs/k733-verify-and-a-private-rekor.md) |
+| K732 | A held irregular head was set aside when its log's next key was listed | fixed | `TestAStoredIrregularHeadOpensUnderTheNextKey` (test/clients) | [k732](bugs/k732-irregular-head-and-the-next-key.md) |
+| K731 | JavaScript could not reopen an irregular head that it had stored | fixed | `TestJavaScriptCanReopenAnIrregularHeadThatItHasStored` (test/clients) | [k731](bugs/k731-irregular-head-never-reopened.md) |
+| K730 | Two tabs on one localStorage lost heads | fixed | `TestTabsOnOneLocalStorageLoseNoHead` (test/clients) | [k730](bugs/k730-two-tabs-lose-heads.md) |
+| K710, K711 | Honest relays passed on up to 4 MiB that a liar had put into a question about rounds, or into its answer to a detour or a piece | fixed | `TestARelayPassesOnNoQuestionWithAFalseSignature` (round), `TestAWayPassesOnNoSwollenAnswer` (custody) | [K710](bugs/k710-swollen-fields-passed-on.md) |
+| K702 | A log that failed every question got up to six more for each (a part of K141) | fixed | `TestALogThatFailsEveryLinkIsNotAskedForMore` (sim) | [K702](bugs/k702-a-failed-question-made-more.md) |
+| K701 | If a resolved head's homes were slow once, it stayed public, and every other auditor had to borrow its proof (a part of K141) | fixed | `TestAResolvedHeadIsClearedThoughItsHoldersMissTheFirstTry` (judge) | [K701](bugs/k701-clearing-was-tried-once.md) |
+| K641 | Dormant heads of a few logs, unlisted in turn, filled a relay | fixed | `TestDormantHeadsOfSeveralLogsLeaveRoomForAListedOne` (custody) | [K641](bugs/k641-dormant-heads-fill-a-relay.md) |
+| K616 | After a theft, a log with no url lost the roots of its true heads below the pin | fixed, once the log calls the auditor again | `TestTrueHashesOfALogWithNoURLOutliveAThiefsBranch` (sim) | [K616](bugs/k616-theft-with-no-url.md) |
+| K615 | Auditors that joined and outnumbered the old ones ended the pollen of a log that had shut down | fixed | `TestThePollenOfALogThatHasShutDownOutlivesALargerQuorum` (sim) | [k615](bugs/k615-larger-quorum-ends-pollen.md) |
+| K573 | A checkpoint that was glued to an unpadded signature was refused | fixed | `TestACheckpointMayFollowAnUnpaddedSignatureOnItsLine` (headfile) | [k573](bugs/k573-glued-to-an-unpadded-signature.md) |
+| K571 | Under the network's policy, a bystander's alarm outlasted the distrust of its log | fixed | `TestAPolicySaysThatALogIsDistrusted` (loglist) | [k571](bugs/k571-a-policy-cannot-distrust.md) |
+| K514 | A sole auditor's new disk lost proofs, since a head that came as the tip kept an empty one | fixed | `TestASoleAuditorsNewDiskRegainsRootsThatWereWitnessedUnderARemovedKey` (sim), `TestAProofThatLeadsOnReplacesOneAtTheTip` (home) | [K514](bugs/k514-sole-auditor-between-keys.md) |
+| K400 | A retired log's confirmations that part above the tip were not compared | fixed, except across a restart of the log's lead | `TestTwoConfirmationsThatPartAboveTheTipAreCompared` (judge), `TestConfirmationsThatARetiredLogGivesDifferentAuditorsAreCompared` (sim) | [k400](bugs/k400-confirmations-above-the-tip.md) |
+| K377 | A relay that missed a rekey had a live relay's parcels opened | fixed, while the owner has `old.key` | `TestARelayThatMissedARekeyOpensNoParcelOfTheLiveOwner` (sim) | [K377](bugs/k377-missed-rekey-opens-parcels.md) |
+| K357 | After a thief's head, a running auditor did not follow the pin, and nothing said why it cosigned nothing | fixed; cosigning takes a new key (K200) | `TestAPinAfterATheftNamesTheRemedyThatBringsCosigningBack` (witness), `TestRunningAuditorsFollowThePinPastAThief` (sim) | [k357](bugs/k357-pin-after-theft.md) |
+| K320 | New disks in turn lost the hashes under a key that the directory had forgotten | fixed | `TestHashesUnderAForgottenKeyOutliveNewDisksInTurn` (sim) | [K320](bugs/k320-hashes-under-a-forgotten-key.md) |
+| K239 | A folded head was acknowledged, and stored nowhere | fixed | `TestAFoldedHeadThatIsAcknowledgedIsStoredAgain` (sim) | [K239](bugs/k239-folded-head-durable.md) |
+| K201 | A relay that dragged its answers held a client for a minute a portion | fixed | `TestARelayThatDragsItsAnswersHoldsNoBacklogForMinutes` (client) | [k201](bugs/k201-dragged-backlog.md) |
+| K198 | Each liar that took no frames kept 2 MiB of receipts at each hop | fixed in part | `TestSendersThatTakeNoReceiptsShareOneRoomAndPushOutNoOthers` (flow) | [K198](bugs/k198-liars-fill-a-hop.md) |
+| K192 | A relay that followed a misled auditor gave no proofs for over a minute | fixed | `TestARelayThatFollowedAMisledAuditorIsSoonBackOnTheTrueBranch` (sim) | [k192](bugs/k192-relay-stays-on-a-fork.md) |
+| K191 | An auditor on the small side of a partition, or among empty disks, gave an all-clear | fixed; its file has the limits | `TestAnAuditorThatReachesOnlyOneRelayGivesNoAllClear`, `TestNewDisksGiveNoAllClearWhileTheNodesWithAForkAreSilent` (sim) | [K191](bugs/k191-false-all-clear.md) |
+| K189 | A witness call with a signed fork, or one lying poll, kept an auditor on the fork | fixed for logs that are polled | `TestAStrangersWitnessCallKeepsNoAuditorOnAFork`, `TestALieAtItsFirstPollKeepsNoAuditorOnAFork`, `TestAnOutvotedAuditorJudgesByTheTrueBranchAndNeverCosignsIt` (sim) | [k189](bugs/k189-kept-on-a-fork.md) |
+| K177 | Homes that were away for a window, or on old backups, did not get the hashes that only far stand-ins had | fixed | `TestHomesOnOldBackupsTakeTheHashesThatOnlyFarStandInsHave` (sim) | [K177](bugs/k177-far-stand-ins.md) |
+| K174 | A folded head was lost with its three homes, since relays dropped it after the window | fixed while relays have room | `TestAFoldedHeadExposesItsRivalAfterItsHomesLoseTheirDisksAtOnce` (sim), `TestAFoldedHeadComesBackOnlyIfAllItsHomesAreLost` (home) | [K174](bugs/k174-three-homes-lost.md) |
+| K172 | With 5% liars rounded up, 55% of networks of 30 relays could lose acknowledged heads | fixed for 20 to 80 relays | `TestAHeadOutlivesTwoCrashesThoughLiarsCrowdAmongItsCustodians` (custody) | [K172](bugs/k172-one-liar-more.md) |
+| K170 | A settled head was acknowledged after its copies were lost | fixed | `TestNoSettledHeadIsAcknowledgedOnceItsCopiesAreLost` (sim) | [K170](bugs/k170-settled-without-copies.md) |
+| K105 | A head was acknowledged from an almanac page whose holders were lost | fixed | `TestNoHeadIsAcknowledgedFromAPageJustAfterItsHoldersAreLost`, `TestAHolderThatIsWipedWithAllAuditorsGetsItsPages` (sim) | [K105](bugs/k105-page-just-after-loss.md) |
+| ST1 | A proof at relays counted for nothing once its auditor's key had left the directory | fixed | `TestAProofAtRelaysOutlivesTheKeysAndDisksOfItsHomes` (sim) | [ST1](bugs/st1-void-stamps.md) |
+| I6 (evidence) | An auditor's new disk got no evidence under a key that the directory had lost | fixed | `TestANewDiskGetsTheEvidenceUnderAKeyThatTheDirectoryHasLost` (sim) | [I6](bugs/i6-disks-while-unlisted.md) |
+| F10 (restart) | A fork kept a later date if the new disk restarted before it had caught up | fixed | `TestAForkKeepsItsDateThoughTheNewDiskThatMadeItAgainRestarts` (sim) | [F10](bugs/f10-forks-listed-again.md) |
+| Q11 (rest) | `--force` below three auditors left the hashes of folded heads on one or two disks | fixed by the relays' archives | `TestTheHashesOfFoldedHeadsOutliveTheDiskOfTheLastOfThreeAuditors` (sim) | [q11](bugs/q11-down-to-one-auditor.md) |
 | K640 | An hour's count was lost when its counters left together | fixed | `TestAnHoursCountOutlivesTheLeavingOfAllItsCounters` (sim) | [k640](bugs/k640-counters-that-leave.md) |
 | K634 | With a long `poll`, an auditor that cosigned said that it cosigned nothing | fixed | `TestAProblemWithHoldersDoesNotLastForALongPoll` (witness) | [k634](bugs/k634-stale-problem-with-a-long-poll.md) |
 | K633 | A restored backup put an auditor back on a thief's branch | fixed | `TestAPledgeOnAnotherBranchBringsNoOverruledTipBack` (sim) | [k633](bugs/k633-backup-with-a-thiefs-tip.md) |
@@ -159,7 +200,7 @@ The [threat model](../docs/threat-model.md#what-no-design-avoids) argues that no
 | K613 | The upgrade dropped a past hour's count of tags | fixed for logs with one key | `TestMarksOfAnEarlierReleaseAddUpWithNewOnes` (budget) | [k613](bugs/k613-upgrade-splits-a-count.md) |
 | K612 | Replacing auditors ended the pollen of a log that had shut down | fixed for auditors that leave; see K615 | `TestThePollenOfALogThatHasShutDownOutlivesAuditorsThatLeave` (sim) | [k612](bugs/k612-leavers-end-pollen.md) |
 | K611 | The recovery from a theft lost the hashes of true folded heads | fixed; for a log with no url, see K616 | `TestTrueHashesOutliveAThiefsBranch` (sim) | [k611](bugs/k611-true-hashes-below-a-theft.md) |
-| K610 | Verdicts outlived the branch that a pin replaced: a fork went unreported, and true heads stayed conflicting | fixed | `TestAForkThatWasConsistentWithAThiefsBranchIsProvenAfterThePin`, `TestAForkThatOnlyItsHomesKeepIsProvenAfterThePin`, `TestATrueHeadThatConflictedWithAThiefsBranchIsConsistentAfterThePin` (sim) | [k610](bugs/k610-verdicts-outlive-their-branch.md) |
+| K610 | Verdicts outlived the branch that a pin replaced, and a fork that was folded on it was lost | fixed | `TestAForkThatWasConsistentWithAThiefsBranchIsProvenAfterThePin`, `TestAForkThatOnlyItsHomesKeepIsProvenAfterThePin`, `TestAForkThatWasFoldedOnAThiefsBranchIsProvenAfterThePin` (sim) | [k610](bugs/k610-verdicts-outlive-their-branch.md) |
 | K604 | While relays were leaving, one liar could vouch that a holder's shard was complete | fixed | `TestALiarThatIsLeavingVouchesForNobodyAlone` (replica) | [k604](bugs/k604-leaving-liar-vouches.md) |
 | K603 | In an outage of the auditors, a liar's claimed route ended acknowledgements after a minute | fixed | `TestOnlyAnAuditorsAnswerMakesARouteAWayOut` (mix) | [k602](bugs/k602-claimed-route.md) |
 | K602 | In an outage of the auditors, a liar's claimed route ended a live relay's lease and opened its parcels | fixed | `TestOnlyAnAuditorsAnswerMakesARouteAWayOut` (mix) | [k602](bugs/k602-claimed-route.md) |
@@ -329,7 +370,7 @@ The [threat model](../docs/threat-model.md#what-no-design-avoids) argues that no
 | K133 | Full relays beside a lost auditor answer `retry`, and name no problem | fixed: they name it | `TestFullRelaysBesideALostAuditorTakeHeadsOrSayWhyNot` (sim) | [gaps](store-gaps.md) |
 | K100 | A proof to another auditor's tip left its head unresolved for good | fixed, while a home has the link | `TestAPolledHeadWhoseProofComesAfterTheNextHeadBecomesCommon`, `TestAProofToAnUnpublishedTipCountsAtEveryAuditor` (sim) | [k82](bugs/k82-one-request-a-second.md) |
 | K131 | A relay on a short fork proved no newer head | fixed | `TestARelayThatFollowedAShortForkProvesNewerHeads` (sim) | [h10](bugs/h10-one-lying-poll.md) |
-| K130 | A new auditor took the tip of one that the log lied to | fixed | `TestANewAuditorTakesNoTipFromOneThatTheLogLiedTo` (sim) | [k83](bugs/k83-led-onto-a-fork.md) |
+| K130 | A new auditor took the tip of one that the log lied to, or lacked what a sole auditor had proven before the log went back | fixed | `TestANewAuditorTakesNoTipFromOneThatTheLogLiedTo`, `TestANewAuditorKnowsAProvenHeadThoughTheLogHasGoneBack` (sim) | [k83](bugs/k83-led-onto-a-fork.md) |
 | K54 | The clock was read once | fixed | `TestAClockThatWasAYearBehindAtTheStartIsFollowed` (clock), `TestANodeStartsAnewOnlyForAStepThatLastsAndThatOtherMachinesShare` (daemon) | [k54](bugs/k54-editions-clock-cgo.md) |
 | K102 | A tag in the signature of a bound head left its relay | fixed | `TestATagInTheSignatureOfABoundHeadNeverLeavesTheRelay`, `TestABoundHeadThatNeedsAReceiptGoesUpWithoutItsTag` (sim) | [k101](bugs/k101-almanac-under-faults.md) |
 | | One dead auditor, or one missed link, kept all nodes touring | fixed in simulation | `TestADeadAuditorKeepsNobodyTouringTheLiving`, `TestAFewBadLinksBetweenAuditorsStartNoTour` (feed; only the second was seen to fail without its fix) | [beat](the-beat.md) |
@@ -356,9 +397,9 @@ The [threat model](../docs/threat-model.md#what-no-design-avoids) argues that no
 | A6 | A head under one key hid the same fork under another | fixed | `TestAHeadUnderARemovedKeyHidesNoForkUnderTheListedOne`, `TestAForkHandedInUnderTwoListedKeysAtOnceOutlivesEither`, `TestTheReceiptForOneSignatureDoesNotFreeTheOther`, `TestWithOneAuditorBothSignaturesOfAnUnresolvedForkOutliveNewDisks`, `TestASecondSignatureOfASettledHeadGoesUpIfThatMayBeAFork` (sim); `TestAnIrregularForkUnderTwoListedKeysOutlivesTheFirst`, `TestAForkUnderFiveListedKeysOutlivesTheFirstFour` (sim) | [A6](bugs/a6-shadow-at-auditors.md) |
 | V4 | Relays answered `retry` for a log long after its outage | fixed | `TestALogIsOpenedAgainSoonAfterItsHeadsHaveTheirProofs`, `TestALogWithConflictingHeadsInTheSafesIsOpenedAgainSoon`; `TestALogWithNothingInARelaysSafeIsOpenedAgainSoon` (sim) | [v4](bugs/v4-closed-after-outage.md) |
 | Y6 | With full safes and two dead relays, adding a relay made every live relay unready. | fixed | `TestAJoinBesideTwoDeadRelaysLeavesFullSafesReady` (sim); its last step | [y6](bugs/y6-join-beside-dead-relays.md) |
-| K83 | A log can lead auditors onto a fork that only a client brought | fixed | `TestAuditorsFollowAnIdleLogPastTheForkThatItProvedForAClient`, `TestTwoHeadsThatALogProvesToDifferentAuditorsAreNotBothConsistent` (sim) | [k83](bugs/k83-led-onto-a-fork.md) |
+| K83 | A log could lead auditors onto a fork that only a client brought, or have it shown as consistent | fixed | `TestAuditorsFollowAnIdleLogPastTheForkThatItProvedForAClient`, `TestAForkThatAnIdleLogProvesOnlyForItsVictimIsNeverConsistent` (sim) | [k83](bugs/k83-led-onto-a-fork.md) |
 | K86 | Heads above a retired log's stale checkpoint stay unresolved | fixed | `TestAHeadAboveARetiredLogsStaleCheckpointGetsItsVerdict` (sim) | [k83](bugs/k83-led-onto-a-fork.md) |
-| K97 | A fork that one auditor polled became pollen when the log went dark or was retired | fixed | `TestAForkThatOneAuditorPolledIsNoPollenThoughTheLogGoesDark` (sim) | [k83](bugs/k83-led-onto-a-fork.md) |
+| K97 | A log that lied to one auditor and went dark led every auditor onto the fork for good | fixed once the log is back | `TestALogThatLiesToOneAuditorAndGoesDarkMisleadsNoOther`, `TestAuditorsThatTookAForkOnAnothersWordCosignTheTrueBranch`, `TestAForkThatOneAuditorPolledIsNoPollenThoughTheLogGoesDark` (sim) | [k189](bugs/k189-kept-on-a-fork.md) |
 | K98 | Restarts put every auditor on a fork that one had polled | fixed | `TestRestartsLeadNoAuditorOntoAForkThatAnotherPolled` (sim) | [k83](bugs/k83-led-onto-a-fork.md) |
 | ST2 | Beside few auditors, a relay without room said ready, and new disks in turn lost heads | fixed | `TestBesideFewAuditorsARelayWithoutRoomForItsCopiesIsNotRestored` (home) | [store-gaps](store-gaps.md) |
 | ST3 | A skipped serial beside a dead auditor left every node unready | fixed | `TestASkippedSerialBesideADeadNodeLeavesTheRestRestored` (home) | [store-gaps](store-gaps.md) |

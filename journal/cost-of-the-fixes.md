@@ -16,4 +16,6 @@ The CPU is within a584703's own range. A run takes about 5 s longer, and the cau
 `two-cores/flood-replay` failed once in CI while other work shared its cores, with a worst fork of 43 s for 10. On five cores of its own, the worst fork took 2.0 to 2.5 s in six runs, and 2.1 to 2.5 s in four of a584703.
 On two cores both miss the limit: 92 s, against a584703's 59 s, in one run each. That pair does not rule out that the fixes are slower when cores are full.
 
-Not measured: the CPU of the fixes after adddd2e, and an edition at size, after which all relays now seal their backlogs again.
+At e2d530c the same scenario took 3.31 ms of CPU for a hand-in (3.20 to 3.40), against a584703's 3.11 (3.08 to 3.47), in three alternating runs.
+
+Not measured: the CPU of the later fixes, among them the recount of settled heads and the sealing of almanac heads, and an edition at size, after which all relays now seal their backlogs again.

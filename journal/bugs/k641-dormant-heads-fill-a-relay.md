@@ -24,3 +24,5 @@ the heads are acknowledged, and promise 5 forbids passing on a head under an unl
 
 **Tests.** `TestDormantHeadsOfSeveralLogsLeaveRoomForAListedOne` (custody) bounds the room that they take, as `TestDormantHeadsTakeLittleRoom` did, but loses no head.
 `TestDormantHeadsOfAnyNumberOfLogsLeaveRoom` is marked. It also checks the problem, and that a larger budget helps.
+
+An independent test measured the cost on real processes with a budget of 32 MiB, in one run each. Beside one unlisted log's dormant heads, 39 of 200 hand-ins got `retry`, where none had. Beside three logs', 127 did, where all had.
