@@ -1,19 +1,21 @@
 package home
 
 import (
+	"slices"
 	"time"
 
-	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/shared/replica"
 )
 
 // Relays keep a proven head after its homes have folded it, in case all three lose their disks. Only then does an auditor take it back.
 
-// next is a pull's next request, which leaves out a relay's folded heads. It needs the lock.
+// next is a pull's next request, in which an auditor leaves out a relay's folded heads, and a relay those that it has sifted. It needs the lock.
 func (k *Holder) next(from string, p *replica.Pull) (request replica.Request, more bool) {
 	l := k.under
 	if request, more = p.Next(); request.Fetch != nil && !k.room.isLimited() && !l.isAuditor(from) && len(l.Auditors()) >= Copies {
 		request.Fetch.Floor = max(k.wholeAt(from, request.Fetch.Span.Shard).Add(-l.Timing().Window).Unix(), 0)
+	} else if request.Fetch != nil && slices.Contains(l.own, request.Fetch.Span.Shard) {
+		request.Fetch.Floor = max(request.Fetch.Floor, k.sifted.Below[from])
 	}
 	return request, more
 }
@@ -34,19 +36,4 @@ func later(a, b time.Time) time.Time {
 		return b
 	}
 	return a
-}
-
-// isVoid finds a folded head whose stamp has ended with its key. No auditor gives a new stamp, and a relay
-// would keep it as unproven, in the room of possible forks.
-func (k *Holder) isVoid(from string, offered replica.Record) bool {
-	l := k.layout()
-	if !k.room.isLimited() || l.isAuditor(from) || len(l.Auditors()) < Copies {
-		return false
-	}
-	r := parse(offered.Value)
-	if !r.isProven() || r.time >= clock.Now().Add(-l.Timing().Window).Unix() {
-		return false
-	}
-	_, stamped := k.stampOf(l.Directory, r.body)
-	return !stamped
 }

@@ -78,6 +78,7 @@ type Holder struct {
 	since   time.Time
 	disk    disk
 	room    room
+	sifted  sifted
 	// refused names the peers with records that this relay is counted on for, and had no room for.
 	refused map[string]int
 	// prepared is closed once the replica has read the disk.
@@ -119,6 +120,7 @@ func NewHolder(env host.Env) *Holder {
 	k.replica = replica.New(replica.Config{Self: env.Self, Rules: rules{&k.room}, Disk: &k.disk, Life: k.life, Remembered: k.remembered(), Stem: stemSize}, k.under.edition)
 	k.moveSafe()
 	k.measureRoom()
+	k.loadSifted()
 	keep.Handle(env.ForAuditors(), k.serveKeep)
 	greet.Handle(env.Mux, k.serveGreet)
 	pull.Handle(env.Mux, k.servePull)
@@ -149,6 +151,7 @@ func (k *Holder) locked(use func()) {
 		k.under, k.since = l, time.Now()
 		k.replica.SetEdition(l.edition)
 		k.replica.SetFloor(k.floor())
+		k.loadSifted()
 		clear(k.refused)
 	}
 	use()

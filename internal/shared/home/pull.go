@@ -30,8 +30,9 @@ const (
 func (k *Holder) pullFrom(ctx context.Context, name string) (whole bool, err error) {
 	var p *replica.Pull
 	var refused int
-	k.locked(func() { p, refused = k.replica.Pull(name), k.refused[name] })
-	if _, err := k.step(ctx, name, p); err != nil {
+	var s *sieve
+	k.locked(func() { p, refused, s = k.replica.Pull(name), k.refused[name], k.newSieve() })
+	if _, err := k.step(ctx, name, p, s); err != nil {
 		return false, err
 	}
 	lanes := auditorLanes
@@ -44,7 +45,7 @@ func (k *Holder) pullFrom(ctx context.Context, name string) (whole bool, err err
 		pulling.Go(func() error {
 			defer k.locked(part.End)
 			for {
-				if more, err := k.step(ctx, name, part); !more {
+				if more, err := k.step(ctx, name, part, s); !more {
 					return err
 				}
 			}
@@ -55,6 +56,7 @@ func (k *Holder) pullFrom(ctx context.Context, name string) (whole bool, err err
 		return false, err
 	}
 	k.locked(func() {
+		k.noteSifted(name, s)
 		if whole = k.refused[name] == refused; whole {
 			delete(k.refused, name)
 		}
@@ -80,7 +82,7 @@ func (k *Holder) countedOn(from string, offers []replica.Offer) (count int) {
 }
 
 // step makes a pull's next call, if it has one.
-func (k *Holder) step(ctx context.Context, name string, p *replica.Pull) (more bool, err error) {
+func (k *Holder) step(ctx context.Context, name string, p *replica.Pull, s *sieve) (more bool, err error) {
 	var request replica.Request
 	if k.charge(name, k.timed(func() { request, more = k.next(name, p) })); !more {
 		return false, nil
@@ -94,11 +96,18 @@ func (k *Holder) step(ctx context.Context, name string, p *replica.Pull) (more b
 	endTurn := k.awaitTurn(request, reply)
 	// After a partition or an edition, several peers bring the same records at once.
 	brought := len(reply.Records)
-	reply.Records = slices.DeleteFunc(reply.Records, func(r replica.Record) bool { return k.has(r) || k.isVoid(name, r) })
+	var void []replica.Record
+	reply.Records = slices.DeleteFunc(slices.DeleteFunc(reply.Records, k.has), func(r replica.Record) (isVoid bool) {
+		if isVoid = k.isVoid(name, r); isVoid {
+			void = append(void, r)
+		}
+		return isVoid
+	})
 	wasted := time.Duration(brought-len(reply.Records)) * checkTime
 	put := func(offers []replica.Offer) {
 		offered := k.countedOn(name, offers)
 		err = p.Take(reply, offers)
+		s.note(void, reply.Records, offers)
 		k.left.Store(k.replica.Left())
 		if refused := offered - k.countedOn(name, offers); refused > 0 {
 			k.refused[name] += refused
