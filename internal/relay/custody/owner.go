@@ -36,6 +36,8 @@ type owner struct {
 	tasks    sync.WaitGroup
 	unread   []parcel // From disk, waiting for a newer directory. Only run uses it.
 
+	epochDelays delays // With the answers that came too late for a client.
+
 	sealed, failed, recovered atomic.Int64
 
 	mu        sync.Mutex

@@ -186,7 +186,7 @@ func (p *placement) collect(ctx context.Context, written <-chan struct{}) outcom
 	defer timer.Stop()
 	var sparesDue <-chan time.Time
 	if p.hasSpares() {
-		sparesDue = time.After(min(delaysOfDoubt*p.delays.usual()+spareAfter, hedgeAfter-spareAfter))
+		sparesDue = time.After(min(delaysOfDoubt*p.usualDelay()+spareAfter, hedgeAfter-spareAfter))
 	}
 	result, quorum := unwritten, p.placed.quorum
 	if written == nil {
@@ -238,6 +238,22 @@ func (p *placement) timeLeft() time.Duration {
 	return limit - time.Since(p.began)
 }
 
+// noteDelay hides from clients' parcels an answer for which they could not have waited.
+// If they took that for usual, their time would be up before they tried another relay.
+func (p *placement) noteDelay(slot int, took time.Duration) {
+	p.epochDelays.add(slot, len(p.open), min(took, sealTimeout))
+	if took < sealTimeout {
+		p.delays.add(slot, len(p.open), took)
+	}
+}
+
+func (p *placement) usualDelay() time.Duration {
+	if p.reseal {
+		return p.epochDelays.usual()
+	}
+	return p.delays.usual()
+}
+
 // count returns the relays that have confirmed, and how many slots are confirmed or still may be.
 func (p *placement) count() (confirmed []string, possible int) {
 	confirmed = make([]string, 0, len(p.confirmed))
@@ -265,13 +281,13 @@ func (p *placement) note(ctx context.Context, a answer) {
 // isPlainSilence reports whether custodians that have not answered by now are to
 // blame. If all are slow, walking on would add connections, and make them slower.
 func (p *placement) isPlainSilence(othersAnswered bool) bool {
-	usual := p.delays.usual()
+	usual := p.usualDelay()
 	return othersAnswered && time.Since(p.began) >= min(delaysOfSilence*usual, usual+longSilence)
 }
 
 func (p *placement) hedge(ctx context.Context, confirmed int) {
 	// An epoch leaves the scouting to its key, or it would send a whole backlog round the ring.
-	if mayScout := !p.reseal || p.parcel.isBare(); mayScout && confirmed == 0 && time.Since(p.began) >= delaysOfDoubt*p.delays.usual() {
+	if mayScout := !p.reseal || p.parcel.isBare(); mayScout && confirmed == 0 && time.Since(p.began) >= delaysOfDoubt*p.usualDelay() {
 		p.offer(ctx, 0) // One scout is enough to learn whether anybody answers.
 	}
 	if !p.isPlainSilence(confirmed > 0) {
@@ -303,7 +319,7 @@ func (p *placement) offer(ctx context.Context, slot int) {
 		sent := time.Now()
 		reply, err := call(ctx, p.env, p.timeLeft(), Store, l.name, request)
 		if err == nil && !p.parcel.isBare() {
-			p.delays.add(slot, len(p.open), min(time.Since(sent), sealTimeout))
+			p.noteDelay(slot, time.Since(sent))
 		}
 		p.stored(l, slot, reply, err)
 		p.answers <- answer{slot, l, err}

@@ -74,3 +74,33 @@ func TestSlowCustodiansAreNotSentABacklogAgainAndAgain(t *testing.T) {
 		})
 	}
 }
+
+// An epoch hears answers for which no client could wait. They must not make a client's parcel patient (K703).
+func TestAClientsParcelWalksPastCustodiansThatAnEpochWaitedFor(t *testing.T) {
+	const lease = 12 * time.Second
+	for _, slowBy := range []time.Duration{1600 * time.Millisecond, 2 * time.Second, 3 * time.Second} {
+		t.Run(slowBy.String(), func(t *testing.T) {
+			simulateLease(t, 12, lease, func(w *world) {
+				var delay atomic.Pointer[func(string) time.Duration]
+				w.configure = func(env *host.Env) { env.Net = busyPeers{env.Net, &delay, new(atomic.Int64)} }
+				w.start(first)
+				time.Sleep(2 * lease)
+				slow := w.ring(first)[:w.sizes().Custodians]
+				delay.Store(new(func(to string) time.Duration {
+					if slices.Contains(slow, to) {
+						return slowBy
+					}
+					return 0
+				}))
+				for range 10 {
+					time.Sleep(lease) // Only epochs meet the custodians.
+					for range 5 {
+						if err := w.handIn(w.relay(first), w.newHeads(1)); err != nil {
+							t.Fatalf("five prompt relays could stand in: %v", err)
+						}
+					}
+				}
+			})
+		})
+	}
+}
