@@ -1,7 +1,7 @@
 # The journal
 
 This folder has a file for each key decision of the design, with what failed, and `bugs` has one for each bug. This page lists the bugs.
-Ids up to K67 were known of the release b7e22d2, up to K82 of d59e502, and up to K291 of a584703. Independent tests of that release and of its fixes found the later ones; [what those fixes cost](cost-of-the-fixes.md), [the eased tests](eased-tests.md) and [the seeded liar](seeded-liar.md) have pages of their own. Those with N are of the redesign and its fixes. Independent tests found most others: of the core (A, C, D, E, J, O, T, V), the clients (B, L, M, F, S) and the operator's tools (I, P, Q).
+Ids up to K67 were known of the release b7e22d2, up to K82 of d59e502, and up to K291 of a584703. Independent tests of that release and of its fixes found the later ones; [what those fixes cost](cost-of-the-fixes.md) has a page of its own. Those with N are of the redesign and its fixes. Independent tests found most others: of the core (A, C, D, E, J, O, T, V), the clients (B, L, M, F, S) and the operator's tools (I, P, Q).
 Stricter checks found those with R, and following leads or testing fixes those with G, H, U, W, X, Y and Z. A test's package is in brackets. The tests of open bugs are marked with `internal/machine/knownbug`.
 
 ## Open, wholly or in part
@@ -141,6 +141,7 @@ The [threat model](../docs/threat-model.md#what-no-design-avoids) argues that no
 | K792 | A new auditor that restarted just after its first poll of a log that had gone back never took the later hashes | fixed | `TestANewAuditorThatRestartsAfterItsFirstPollTakesTheHashesThatALogNoLongerShows` (sim) | [k792](bugs/k792-new-auditor-restarts.md) |
 | K791 | A leaving relay could make up a departed auditor's pledge, and a leaver's archive made a sole auditor ready | fixed | `TestALeavingRelayCannotMakeUpAPredecessor`, `TestTheOnlyAuditorCountsNoArchiveOfALeavingRelay` (sim) | [k791](bugs/k791-liars-without-leavers.md) |
 | K790 | Successors were ready before they had cosigned a log that has shut down, so removing the leavers ended its pollen | fixed | `TestThePollenOfALogThatHasShutDownOutlivesLeaversThatGoOnceAllAreReady` (sim) | [k790](bugs/k790-ready-before-cosigning.md) |
+| K781 | After auditors rekeyed, a relay with a new disk fetched its neighbours' folded heads at every start, and threw them away | fixed | `TestARelayFetchesVoidHeadsOnceAndMissesNoOthers` (home) | [K781](bugs/k781-void-history.md) |
 | K780 | After the upgrade, successors said ready without their leavers' hashes | fixed | `TestNoStoredNoteStandsForALeaversHashes` (home) | [K780](bugs/k780-leavers-across-the-upgrade.md) |
 | K750 | When CPU was short, a fork waited up to 49 s behind a flood of large hand-ins from its own address | fixed | `TestAnOrdinaryHandInPassesAFloodFromItsOwnAddress` (backlog), `TestAHeadThatIsReadLateSaysHowManyCameWithIt` (intake) | [K750](bugs/k750-behind-a-flood-from-its-address.md) |
 | K749 | After a neighbour's new disk, an old settled head was sealed at every hand-in (caused by K170's fix) | fixed | `TestOldEntriesAreConfirmedOnceAWipedNeighbourHasThemAgain` (feed) | [k749](bugs/k749-survey-asked-once.md) |
@@ -162,6 +163,7 @@ The [threat model](../docs/threat-model.md#what-no-design-avoids) argues that no
 | K731 | JavaScript could not reopen an irregular head that it had stored | fixed | `TestJavaScriptCanReopenAnIrregularHeadThatItHasStored` (test/clients) | [k731](bugs/k731-irregular-head-never-reopened.md) |
 | K730 | Two tabs on one localStorage lost heads | fixed | `TestTabsOnOneLocalStorageLoseNoHead` (test/clients) | [k730](bugs/k730-two-tabs-lose-heads.md) |
 | K710, K711 | Honest relays passed on up to 4 MiB that a liar had put into a question about rounds, or into its answer to a detour or a piece | fixed | `TestARelayPassesOnNoQuestionWithAFalseSignature` (round), `TestAWayPassesOnNoSwollenAnswer` (custody) | [K710](bugs/k710-swollen-fields-passed-on.md) |
+| K703 | After K700's fix, a relay whose custodians' disks were slow said `retry` for many seconds, though other relays could stand in | fixed | `TestAClientsParcelWalksPastCustodiansThatAnEpochWaitedFor` (custody) | [K703](bugs/k703-slow-custodians-no-stand-in.md) |
 | K702 | A log that failed every question got up to six more for each (a part of K141) | fixed | `TestALogThatFailsEveryLinkIsNotAskedForMore` (sim) | [K702](bugs/k702-a-failed-question-made-more.md) |
 | K701 | If a resolved head's homes were slow once, it stayed public, and every other auditor had to borrow its proof (a part of K141) | fixed | `TestAResolvedHeadIsClearedThoughItsHoldersMissTheFirstTry` (judge) | [K701](bugs/k701-clearing-was-tried-once.md) |
 | K641 | Dormant heads of a few logs, unlisted in turn, filled a relay | fixed | `TestDormantHeadsOfSeveralLogsLeaveRoomForAListedOne` (custody) | [K641](bugs/k641-dormant-heads-fill-a-relay.md) |

@@ -50,3 +50,10 @@ K196, M1 and the six turns have no marked test.
 
 The first marked tests of K30 and C11; today's has another trigger. `TestFloodingRelaysLeaveTheQuietOnesNoBacklog` for all relays.
 The three loosened rules of `surge`, the three of the outside check, whose program is gone, and the last sweep's 60 s over many machines.
+
+## Changed since, because they failed by chance
+
+`TestAProbeLearnsNothingFromAnswersOrTickets` compared one pair of heads, whose random ways differed by over two beats in one run of 150. It now compares 24 pairs.
+A second reader planted delays, and found that form blind to 125 ms for all twins, and to 1 s for one. So the mean must now be within one beat, and the last heads within eight. The planted delays were not run again.
+
+`TestSurvivesHonestQuirks` has a mark for [K225](bugs/k225-hashes-late-under-all-quirks.md) in one case.

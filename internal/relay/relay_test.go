@@ -250,15 +250,18 @@ func TestAProbeLearnsNothingFromAnswersOrTickets(t *testing.T) {
 				t.Errorf("%s: with no crowd since, only %d heads of the probe wait", state, got)
 			}
 			w.crowd()
-			var lead time.Duration
+			var lead, apart time.Duration
 			for end := time.Now().Add(30 * time.Second); waiting(ticket)+waiting(twinsTicket) > 0; time.Sleep(runner.Beat / 4) {
 				if time.Now().After(end) {
 					t.Fatalf("%s: %d heads still wait, and %d twins", state, waiting(ticket), waiting(twinsTicket))
 				}
 				lead += time.Duration(waiting(twinsTicket)-waiting(ticket)) * runner.Beat / 4 / pairs
+				if (waiting(ticket) == 0) != (waiting(twinsTicket) == 0) {
+					apart += runner.Beat / 4
+				}
 			}
-			if lead.Abs() > 2*runner.Beat {
-				t.Errorf("%s: the heads end %v before their twins, on average", state, lead)
+			if lead.Abs() > runner.Beat || apart > 8*runner.Beat {
+				t.Errorf("%s: the heads end %v before their twins on average, and the last of each are %v apart", state, lead, apart)
 			}
 			if got, twins := w.collect(ticket), w.collect(twinsTicket); !reflect.DeepEqual(got, twins) {
 				t.Errorf("%s: the ticket has %+v, and its twin %+v", state, got, twins)

@@ -15,3 +15,5 @@
 **Not covered.** A removal that an auditor first sees in the start that upgrades its store.
 
 **Test.** `TestAuditorsThatReplaceTwoDeadOnesAreReadyOnlyWithTheSurvivorsHashes` (sim).
+
+An independent test found that a `rekey` with an overlap counted as a removal, and held up a later new disk while a url lagged. It no longer counts. Only that test's script checks this.

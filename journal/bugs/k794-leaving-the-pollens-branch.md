@@ -8,6 +8,6 @@
 
 **Fix.** Both count. An auditor leaves only if fewer than a quorum could stand on its branch.
 
-**Cost.** A misled auditor stays on its fork while the silent ones and those on forks make a quorum: with the default of three, while two others are down.
+**Cost.** A misled auditor stays on its fork while the silent ones and those on forks make a quorum: with a quorum of three, while two others are down. One that has left a fork counts until it has a new key, so among three auditors a second misled one stays, and has no `problem`.
 
 **Tests.** `TestNobodyLeavesThePollensBranchWhileOneOfItsCosignersIsDown` (sim).

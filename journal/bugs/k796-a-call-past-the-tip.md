@@ -6,8 +6,10 @@
 
 **Cause.** Any pledge above the tip was taken for a backup's.
 
-**Fix.** The disk notes the last root that it cosigned above the tip.
+**Fix.** The disk notes the last size that it cosigned, and counts as older only if the pledge is larger. A disk of a584703 has no such note, and is not held up.
 
-**Cost.** One small write for each such call of a polled log.
+**What failed.** Noting only the root of a call past the tip. The next call replaced it, and an upgraded disk had none. An independent test found both.
+
+**Cost.** One small write for each cosigned head. A backup from before the upgrade is not recognised, as in a584703.
 
 **Tests.** `TestAPledgeThatACallTookPastTheTipIsNotTakenForABackups` (sim).

@@ -159,7 +159,7 @@ func (w *Witness) moveChain(link mirror.Link) {
 		link.From = latest
 	}
 	if m := w.judge.Mirrors.Of(log); m != nil {
-		m.NoteCosigning(link.To)
+		m.NoteCosigning(link.To.Size())
 	}
 	w.setChain(log, w.claimFor(link, pledge.Largest(log, w.chains[log]).Lineage))
 }

@@ -95,6 +95,8 @@ func TestAPledgeThatACallTookPastTheTipIsNotTakenForABackups(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		w.Boot(name)
 		w.Within(2*time.Minute, "it is ready", func() bool { return w.answersReady(name) })
+		log.Grow(100)
+		w.mustAnswer(http.StatusOK, name, log.Branch, 1200, 1300)
 		if time.Sleep(time.Minute); !w.answersReady(name) {
 			t.Errorf("it has the problem %q", w.Status(name).Problem)
 		}

@@ -30,10 +30,14 @@ func (m *Mirror) noteCompany() (outlived int64) {
 	data, _ := m.shelf.store.Get(m.shelf.key(kindCompany))
 	before, _ := peer.Decode[company](data) // Having none is normal.
 	now := company{Outlived: before.Outlived}
+	staying := map[string]bool{} // An auditor whose keys overlap keeps its disk.
 	for _, auditor := range m.set.env.Directory.Get().Authors() {
 		now.Keys = append(now.Keys, hex.EncodeToString(auditor.Key))
+		for _, key := range auditor.Keys() {
+			staying[hex.EncodeToString(key)] = true
+		}
 	}
-	if slices.ContainsFunc(before.Keys, func(key string) bool { return !slices.Contains(now.Keys, key) }) {
+	if slices.ContainsFunc(before.Keys, func(key string) bool { return !staying[key] }) {
 		now.Outlived = m.branch.size()
 	}
 	if !slices.Equal(now.Keys, before.Keys) {

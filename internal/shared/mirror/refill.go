@@ -174,7 +174,7 @@ func (r *Refiller) Problem() string {
 		return cmp.Or(r.Archives.Problem(), r.set.belowPledgeProblem())
 	}
 	slices.Sort(origins)
-	return fmt.Sprintf("it cannot link older hashes to its branch: the logs %q must serve proofs under a listed key and a true pin. One that has shut down must be retired, or failing that removed", slices.Compact(origins))
+	return fmt.Sprintf("it cannot link older hashes to its branch: the logs %q must serve proofs under a listed key and a true pin, and their newest checkpoints. One that has shut down must be retired, or failing that removed", slices.Compact(origins))
 }
 
 // linkable names the logs that may yet link two auditors' branches. A wait for any other would never end.

@@ -60,18 +60,16 @@ func (m *Mirror) isBelowPledge() bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	pledged, ahead := m.pledgeAhead()
-	passed, _ := m.shelf.store.Get(m.shelf.key(kindPassed))
-	return ahead && !m.branch.tip.IsZero() && !slices.Contains(m.pins, pledged) && !bytes.Equal(passed, pledged.Hash[:])
+	// A witness call can take the pledge past the tip. A disk of an earlier release does not say how far it has cosigned.
+	cosigned, noted := m.shelf.store.Get(m.shelf.key(kindCosigned))
+	return ahead && !m.branch.tip.IsZero() && !slices.Contains(m.pins, pledged) && noted && bytes.Compare(cosigned, kv.Uint(pledged.N)) < 0
 }
 
-// NoteCosigning tells a pledge that a witness call has taken past the tip from one that is ahead of a backup.
-func (m *Mirror) NoteCosigning(h head.Head) {
-	if h.Log().URL != "" && h.Size() > m.reached() {
-		var batch kv.Batch
-		root := h.Tree().Hash
-		batch.Set(m.shelf.key(kindPassed), root[:])
-		m.shelf.store.Write(&batch)
-	}
+// NoteCosigning lets a later start tell whether this disk is older than the pledge.
+func (m *Mirror) NoteCosigning(size int64) {
+	var batch kv.Batch
+	batch.Set(m.shelf.key(kindCosigned), kv.Uint(size))
+	m.shelf.store.Write(&batch)
 }
 
 // lostPledge returns the pledged head, if the tip is below it. It needs the lock.

@@ -24,7 +24,7 @@ const (
 	kindAside     = 'a' // the edges of earlier tips from which the branch could not go on
 	kindOusted    = 'O' // root: a finished tile of such a branch, whose place another has taken
 	kindNovice    = 'N' // the auditor began the branch, and has yet to take the others' hashes
-	kindPassed    = 'x' // the last tree that this disk cosigned above the tip
+	kindCosigned  = 'x' // the last size that was cosigned with this disk
 	kindTipPin    = 'o' // what the directory pinned when the tip was taken
 	kindLegacy    = 'L' // the size below which heads may have been folded without copies
 	kindFolding   = 'F' // whether there were three auditors when that size was last reviewed
