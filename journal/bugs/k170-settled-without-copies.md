@@ -25,3 +25,5 @@ After a restart, older settled heads go up until the survey reaches them. Neighb
 **Options not taken.** Sealing every head turns a neighbour's slow disk into `retry` for all. Calls on a fixed beat would hide the hand-ins' times, but wake every idle relay.
 
 **Tests.** `TestNoSettledHeadIsAcknowledgedOnceItsCopiesAreLost` (sim); `TestARecountSeesEachKindOfLossAtOnce` and three more in feed/recount_test.go.
+
+**A sabotage had to move.** The checker's test that keeps forks at the door gave them the course of a settled head. The recount now seals such a head and sends it up, so the broken product passed. It now seals them without sending them up, and the checker names promise 2 again.

@@ -29,7 +29,7 @@ var sabotages = []sabotage{
 	},
 	{
 		"keep forks at the door", "2.", "two-cores/at-the-door", "internal/relay/course.go",
-		"course{accuse: true, seal: true, up: true, urgent: true}", "course{accuse: true}",
+		"course{accuse: true, seal: true, up: true, urgent: true}", "course{accuse: true, seal: true}",
 	},
 	{
 		"report evidence for another size", "3.", "two-cores/tripwire", "internal/shared/ledger/forks.go",
