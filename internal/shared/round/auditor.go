@@ -25,6 +25,9 @@ type Gatherer struct {
 
 	mu     sync.Mutex
 	chosen string
+	// following ends the calls to a gatherer once another is chosen.
+	following context.Context
+	unfollow  func()
 	// tally is nil unless this auditor is the gatherer. Otherwise crowds wait in queue.
 	tally *Tally
 	queue map[string]Question
@@ -40,7 +43,7 @@ type Gatherer struct {
 // NewGatherer answers relays' questions at env's auditor.
 func NewGatherer(env host.Env) *Gatherer {
 	g := &Gatherer{
-		env: env, gate: newGate(env), queue: map[string]Question{}, fresh: make(chan struct{}),
+		env: env, gate: newGate(env), queue: map[string]Question{}, fresh: make(chan struct{}), unfollow: func() {},
 		reported: clock.NewSignal(), lost: clock.NewSignal(), switched: clock.NewSignal(),
 	}
 	first := env.Self // All auditors may be leaving.
@@ -48,7 +51,7 @@ func NewGatherer(env host.Env) *Gatherer {
 		first = auditors[0].Name
 	}
 	g.follow(first)
-	ping.Handle(env.ForAuditors(), func(context.Context, string, struct{}) (string, error) { return g.leader(), nil })
+	ping.Handle(env.ForAuditors(), g.servePing)
 	Method.Handle(env.Mux, g.serveRelay)
 	gather.Handle(env.ForAuditors(), g.serveAuditor)
 	return g
@@ -91,7 +94,7 @@ func (g *Gatherer) closeRound(ctx context.Context) {
 // answered. What is lost, the relays say again.
 func (g *Gatherer) askGatherer(ctx context.Context, wait bool) bool {
 	g.mu.Lock()
-	chosen, b := g.chosen, batch{Round: g.news.Round, Wait: wait}
+	chosen, following, b := g.chosen, g.following, batch{Round: g.news.Round, Wait: wait}
 	if !wait {
 		b.Questions = slices.Collect(maps.Values(g.queue))
 		clear(g.queue)
@@ -102,6 +105,8 @@ func (g *Gatherer) askGatherer(ctx context.Context, wait bool) bool {
 	}
 	ctx, cancel := context.WithTimeout(ctx, maxHold+slack)
 	defer cancel()
+	defer context.AfterFunc(following, cancel)()
+	defer time.AfterFunc(maxHold+overdue, g.lost.Raise).Stop()
 	sent := time.Now()
 	news, err := gather.Call(ctx, g.env.Net, chosen, b)
 	if err != nil {

@@ -3,10 +3,12 @@ package round
 import (
 	"cmp"
 	"context"
+	"math/bits"
 	"slices"
 	"sync"
 	"time"
 
+	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/shared/directory"
@@ -17,6 +19,8 @@ const (
 	lookAgain = 5 * time.Second
 	// detours is how many later auditors it asks for a way to one.
 	detours = 8
+	// An answer that is overdue by so much is still awaited, but the auditor looks elsewhere meanwhile.
+	overdue = slack / 3
 )
 
 // follow makes an auditor the gatherer. One that takes over starts afresh, and so frees nothing.
@@ -26,6 +30,8 @@ func (g *Gatherer) follow(chosen string) {
 	if chosen == g.chosen {
 		return
 	}
+	g.unfollow()
+	g.following, g.unfollow = context.WithCancel(context.Background())
 	if g.chosen, g.tally = chosen, nil; chosen == g.env.Self {
 		now := time.Now()
 		g.tally = NewTally(now)
@@ -40,51 +46,63 @@ func (g *Gatherer) leader() string {
 	return g.chosen
 }
 
-// choose follows the first earlier auditor that answers, or else a later one that follows an earlier
+// choose follows the first earlier auditor that answers, or else a later one that reaches an earlier
 // one. So a failed link splits no count, and no report goes round in a circle.
 func (g *Gatherer) choose(ctx context.Context) {
 	earlier, later := g.env.Directory.Get().Auditors(), []directory.Node(nil)
-	if i := slices.IndexFunc(earlier, func(n directory.Node) bool { return n.Name == g.env.Self }); i >= 0 {
+	if i := slices.IndexFunc(earlier, func(n directory.Node) bool { return n.Name == g.env.Self }); i == 0 {
+		earlier = nil
+	} else if i > 0 {
 		earlier, later = earlier[:i], earlier[i+1:]
 	}
-	chosen, ok := g.search(ctx, earlier, 1, func(string) bool { return true })
-	if !ok && len(earlier) > 0 {
-		chosen, _ = g.search(ctx, later[:min(len(later), detours)], detours, func(leader string) bool {
-			return slices.ContainsFunc(earlier, func(n directory.Node) bool { return n.Name == leader })
-		})
+	isEarlier := func(name string) bool {
+		return slices.ContainsFunc(earlier, func(n directory.Node) bool { return n.Name == name })
 	}
-	g.follow(cmp.Or(chosen, g.env.Self))
+	suits := func(ctx context.Context, name string) bool {
+		leader, err := g.ping(peer.Brief(ctx), name, probe{Detour: !isEarlier(name)})
+		return err == nil && (isEarlier(name) || isEarlier(leader))
+	}
+	g.follow(cmp.Or(firstThatSuits(ctx, slices.Concat(earlier, later[:min(len(later), detours)]), suits), g.env.Self))
 }
 
-// search asks in groups that grow fast, so that the usual case costs one call and a partition a few seconds.
-func (g *Gatherer) search(ctx context.Context, rest []directory.Node, n int, suits func(leader string) bool) (string, bool) {
-	for ; len(rest) > 0; n *= 8 {
-		group := rest[:min(n, len(rest))]
-		rest = rest[len(group):]
-		if name, ok := g.firstToAnswer(ctx, group, suits); ok {
-			return name, true
-		}
-	}
-	return "", false
-}
-
-func (g *Gatherer) firstToAnswer(ctx context.Context, group []directory.Node, suits func(leader string) bool) (string, bool) {
-	var wg sync.WaitGroup
-	defer must.Wait(&wg)
-	ctx, cancel := context.WithTimeout(peer.Brief(ctx), slack)
+func (g *Gatherer) ping(ctx context.Context, to string, p probe) (leader string, err error) {
+	ctx, cancel := context.WithTimeout(ctx, slack)
 	defer cancel()
-	answered := make([]chan bool, len(group))
-	for i, node := range group {
-		answered[i] = make(chan bool, 1)
-		wg.Go(func() {
-			leader, err := ping.Call(ctx, g.env.Net, node.Name, struct{}{})
-			answered[i] <- err == nil && suits(leader)
+	return ping.Call(ctx, g.env.Net, to, p)
+}
+
+// servePing offers a detour only if it leads on now. This auditor may not yet know that it has lost its gatherer too.
+func (g *Gatherer) servePing(ctx context.Context, _ string, p probe) (leader string, err error) {
+	if leader = g.leader(); p.Detour && leader != g.env.Self {
+		_, err = g.ping(ctx, leader, probe{})
+	}
+	return leader, err
+}
+
+// firstThatSuits asks in groups of 1, 15 and 240, each once the last is overdue. So the usual case
+// costs one call, and a partition little more than one timeout.
+func firstThatSuits(ctx context.Context, nodes []directory.Node, suits func(ctx context.Context, name string) bool) string {
+	var asking sync.WaitGroup
+	defer must.Wait(&asking)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	search, endSearch := context.WithCancel(ctx)
+	defer endSearch()
+	answers := make([]chan bool, len(nodes))
+	for i, node := range nodes {
+		answers[i] = make(chan bool, 1)
+		asking.Go(func() {
+			group := (bits.Len(uint(i)) + 3) / 4
+			suited := clock.Sleep(search, time.Duration(group)*overdue) && suits(ctx, node.Name)
+			if answers[i] <- suited; suited {
+				endSearch()
+			}
 		})
 	}
-	for i, node := range group {
-		if <-answered[i] {
-			return node.Name, true
+	for i, node := range nodes {
+		if <-answers[i] {
+			return node.Name
 		}
 	}
-	return "", false
+	return ""
 }

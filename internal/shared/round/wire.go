@@ -17,7 +17,7 @@ const (
 	// gather carries an auditor's batch to the gatherer.
 	gather peer.Method[batch, News] = "round.gather"
 	// ping asks an auditor whom it follows.
-	ping peer.Method[struct{}, string] = "round.ping"
+	ping peer.Method[probe, string] = "round.ping"
 
 	// maxHold is how long an auditor keeps a question that waits for news.
 	maxHold = 2 * time.Second
@@ -37,6 +37,12 @@ var (
 	errNoNews    = errors.New("round: this auditor has not reached the gatherer yet")
 	errNoWay     = errors.New("round: no auditor is in reach")
 )
+
+// probe is a ping.
+type probe struct {
+	// Detour is set if the caller seeks a way to the gatherer through the auditor that it asks.
+	Detour bool `cbor:",omitzero"`
+}
 
 // Question is a relay's report, and its request for news.
 type Question struct {
