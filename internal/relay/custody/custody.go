@@ -95,6 +95,7 @@ func (c *Custody) Run(ctx context.Context) {
 	var running sync.WaitGroup
 	running.Go(func() { c.owner.run(ctx) })
 	running.Go(func() { c.vault.run(ctx) })
+	running.Go(func() { c.vault.watchForWalls(ctx) })
 	running.Go(func() { c.vault.greet(ctx, c.owner.hooks.CaughtUp) })
 	running.Wait()
 }

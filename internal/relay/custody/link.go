@@ -142,6 +142,7 @@ func (o *owner) serveRemind(_ context.Context, from string, request RemindReques
 	l.noteWayOut(request.HasWayOut)
 	l.renew.Raise()
 	reply := o.welcome(l, request.Up)
+	reply.WalledIn = request.HasWayOut && o.awaitsRescue(from)
 	if present := ownerKeyOf(o.env.Key); request.Owner != present {
 		reply.Succession = ed25519.Sign(o.env.OldKey, succession(tenant{o.env.Self, present}))
 	}

@@ -19,6 +19,8 @@ var (
 var (
 	// Remind asks an owner to renew its lease now, and whether the caller has its copies.
 	Remind = peer.Method[RemindRequest, RemindReply]("custody.remind")
+	// Rescue asks an owner that is walled in for its parcels, with their keys.
+	Rescue = peer.Method[Names, RescueReply]("custody.rescue")
 	// Compare asks another custodian of a silent owner whether the caller lacks anything.
 	Compare = peer.Method[CompareRequest, CompareReply]("custody.compare")
 	// Probe asks whether a node is alive.
@@ -106,6 +108,16 @@ type RemindReply struct {
 	Lost bool
 	// Succession is set if the request names the owner's old key: it is that key's signature on the present one.
 	Succession []byte `cbor:",omitempty"`
+	// WalledIn asks the custodian to rescue the owner's heads.
+	WalledIn bool `cbor:",omitempty"`
+}
+
+// RescueReply answers an heir that has named the parcels that it took before.
+type RescueReply struct {
+	// Standing are those of them that the owner still has.
+	Standing []Name
+	// Bequests are some of its others.
+	Bequests []Bequest
 }
 
 // CompareRequest names an owner, and the parcels and keys that the caller holds for it.

@@ -132,6 +132,7 @@ func newVault(env host.Env, shelf *shelf, heir *heir) *vault {
 	Reveal.Handle(env.Mux, v.serveReveal)
 	Lacks.Handle(env.Mux, v.serveLacks)
 	Bequeath.Handle(env.Mux, v.serveBequeath)
+	Rescue.Handle(env.Mux, v.serveRescue)
 	return v
 }
 

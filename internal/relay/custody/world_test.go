@@ -45,6 +45,8 @@ type world struct {
 	configure func(*host.Env)
 	fate      func(head.ID) (mixed, receipted bool)
 	caughtUp  chan struct{}
+	// noWayOut has the names of the relays that have no way to the auditors.
+	noWayOut sync.Map
 
 	mu     sync.Mutex
 	relays map[string]*relay
@@ -145,7 +147,10 @@ func (w *world) start(list ...string) {
 				w.configure(&env)
 			}
 			r.env = env
-			r.Custody = New(env, Hooks{Safe: w.isSafe, Fate: w.fate, CaughtUp: w.caughtUp, Adopt: func(heads []head.Head) { w.notePending(r, heads) }})
+			r.Custody = New(env, Hooks{
+				Safe: w.isSafe, Fate: w.fate, CaughtUp: w.caughtUp, Adopt: func(heads []head.Head) { w.notePending(r, heads) },
+				HasWayOut: func() bool { _, none := w.noWayOut.Load(name); return !none },
+			})
 			return func(ctx context.Context) {
 				ctx, cancel := context.WithCancel(ctx)
 				defer context.AfterFunc(stopping, cancel)()

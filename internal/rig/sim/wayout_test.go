@@ -72,13 +72,36 @@ func TestAnOutageOfTheAuditorsEndsNoLease(t *testing.T) {
 	})
 }
 
+// acknowledgeWalledIn has the owner acknowledge the fork after the cut.
+func (s *site) acknowledgeWalledIn(meanwhile func()) {
+	s.isWalled.Store(true)
+	meanwhile()
+	s.Traffic(s.relays, 2)
+	time.Sleep(30 * time.Second)
+	s.mustGive(s.owner, s.fork)
+}
+
 func TestAForkThatASiteAcknowledgesWhileItCannotCallOutGetsOut(t *testing.T) {
+	for name, c := range map[string]struct{ inside, relays, wiped int }{"3 of 6": {3, 6, 0}, "5 of 8": {5, 8, 0}, "heirs on new disks": {3, 6, 3}} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(t *testing.T) {
+				s := newSite(t, c.inside, c.relays)
+				s.acknowledgeWalledIn(func() {
+					for _, name := range s.relays[c.inside:][:c.wiped] {
+						s.wipe(name)
+						time.Sleep(20 * time.Second)
+					}
+				})
+				s.Within(10*time.Minute, "the fork is out", s.isForkOut)
+			})
+		})
+	}
+}
+
+func TestAForkGetsOutOfASiteThatHasAllRelaysButOne(t *testing.T) {
 	simulate(t, func(t *testing.T) {
-		s := newSite(t, 3, 6)
-		s.isWalled.Store(true)
-		s.Traffic(s.relays, 2)
-		time.Sleep(30 * time.Second)
-		s.mustGive(s.owner, s.fork)
+		s := newSite(t, 3, 4)
+		s.acknowledgeWalledIn(func() {})
 		var late error
 		if time.Sleep(10 * time.Minute); !s.isForkOut() {
 			late = errors.New("the fork is not out after ten minutes")
