@@ -152,6 +152,7 @@ func (r *Relay) sendUp(ctx context.Context, in intake.HandIn, climbers, fromPage
 		entries[i] = r.entryOf(c.head, c, t)
 		entries[i].Bulk, entries[i].Among, entries[i].Spare = isBulk, int32(in.Among), !hasRoom && !c.urgent
 		entries[i].Lodged = ready && waits && !entries[i].Spare && c.seal && r.lodging.admits(c.stay)
+		entries[i].Unkept = c.seal && !entries[i].Lodged
 	}
 	taken = r.mix.HandIn(in.Client, entries)
 	stays := make([]*stay, 0, len(climbers))

@@ -4,7 +4,7 @@
 // with its oldest head. Heads that have waited long get every second turn, oldest first.
 //
 // Heads that outgrow the memory wait on the disk, under a key that ends with
-// the process: it is custody that keeps them durable. Whose a head is never reaches the disk.
+// the process: it is custody that keeps them durable, or else the [Saver]. Whose a head is never reaches the disk.
 package backlog
 
 import (
@@ -44,6 +44,8 @@ type Entry struct {
 	Spare bool `cbor:"s,omitzero"`
 	// Bulk is set if its client has many heads, so that a newcomer need not wait for this one.
 	Bulk bool `cbor:"-"`
+	// Unkept is set for a head that needs custody and gets none.
+	Unkept bool `cbor:"-"`
 	// Among is the size of its hand-in, if the heads of that come one by one.
 	Among int32 `cbor:"-"`
 	// WaitUntil ends the grace of a head that may prove to be a tag, in Unix nanoseconds.
@@ -52,6 +54,8 @@ type Entry struct {
 	Lodged bool   `cbor:"l,omitzero"`
 	Ticket string `cbor:"t,omitzero"`
 	Index  int    `cbor:"i,omitzero"`
+	// Saved is its number at the Saver, if it has one.
+	Saved uint64 `cbor:"v,omitzero"`
 }
 
 // Turn is an entry that has left the line. It keeps its room until End. Its Head is zero if its key is no longer listed.
@@ -97,6 +101,8 @@ type held struct {
 type Backlog struct {
 	// Congested, if set before the first use, reports whether heads queue on the road.
 	Congested func() bool
+	// Saver, if set before the first use, is given the Unkept heads until they end.
+	Saver *Saver
 
 	seed  maphash.Seed
 	began time.Time
@@ -165,7 +171,7 @@ func (b *Backlog) Add(client uint64, entries []Entry, came time.Time) (taken []b
 			seat = floodSeat
 		}
 		if taken[i] = b.add(e, client, seat, came); !taken[i] && !e.Spare {
-			b.add(Entry{Head: e.Head, Spare: true, WaitUntil: e.WaitUntil}, client, seat, came)
+			b.add(Entry{Head: e.Head, Spare: true, Unkept: e.Unkept || e.Lodged, WaitUntil: e.WaitUntil}, client, seat, came)
 		}
 	}
 	return taken
@@ -182,6 +188,13 @@ func (b *Backlog) Adopt(entries []Entry, came time.Time) {
 			b.add(e, uint64(id%adoptedClients), int(id/adoptedClients%seatsPerClient), came)
 		}
 	}
+}
+
+// Restore takes an entry that was Saved in an earlier life, and reports whether it had room.
+func (b *Backlog) Restore(e Entry, came time.Time) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.add(e, e.Saved%adoptedClients, int(e.Saved/adoptedClients%seatsPerClient), came)
 }
 
 // Has reports whether a head is here, and not only as a spare. No answer to a client may depend on it.
@@ -227,6 +240,9 @@ func (b *Backlog) add(e Entry, client uint64, seat int, came time.Time) bool {
 	if s.class != spare {
 		s.copy = b.copyOf(receipt.SubjectOf(e.Head), s.class)
 		b.copies[s.copy]++
+	}
+	if e.Unkept && b.Saver != nil {
+		e.Saved = b.Saver.save(e.Head.Bytes(), s.place())
 	}
 	b.hold(e, s, came)
 	return true
@@ -310,7 +326,7 @@ func (b *Backlog) End(t Turn) {
 	defer b.mu.Unlock()
 	b.counts.Ended++
 	b.endTurn(t.slot)
-	b.free(t.slot)
+	b.free(t.Entry, t.slot)
 }
 
 func (b *Backlog) endTurn(s slot) {
@@ -321,7 +337,8 @@ func (b *Backlog) endTurn(s slot) {
 	}
 }
 
-func (b *Backlog) free(s slot) {
+func (b *Backlog) free(e Entry, s slot) {
+	b.Saver.Forget(e.Saved)
 	if b.rooms[s.class].Give(s.place(), int(s.bytes)); s.class == spare {
 		return
 	}
@@ -351,9 +368,8 @@ func (b *Backlog) Sweep(most int, done func(head.Head) bool) {
 	end := b.swept + len(heads)
 	for i, h := range b.uncrowded[b.swept:end] {
 		if isDone[i] {
-			b.shelf.takeFromMemory(h.number)
 			b.counts.addUncrowded(h.slot, -1)
-			b.free(h.slot)
+			b.free(b.shelf.takeFromMemory(h.number), h.slot)
 		} else {
 			b.uncrowded[b.swept] = h
 			b.swept++

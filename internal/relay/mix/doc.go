@@ -5,8 +5,8 @@
 //	             ◀────────────────── receipt ───────────────┘
 //
 // A head waits in the backlog for a round of the whole network (package round), or, where there are
-// none, for its relay's own crowd. It is then offered until a receipt comes back. The mix keeps
-// nothing across a restart: custody does.
+// none, for its relay's own crowd. It is then offered until a receipt comes back. Across a restart
+// the mix keeps only the heads that custody does not.
 //
 // [Core] says when, and [Roads] which way. They have no clock and no I/O. [Mix] runs them, and package flow sets the pace.
 package mix

@@ -78,6 +78,7 @@ func New(env host.Env, room int, hooks Hooks) *Mix {
 	memory := env.MemoryFor(host.Road)
 	m := &Mix{env: env, hooks: hooks, core: NewCore(time.Now()), young: newYoung(memory / 16), public: make(chan runner.Pending, publicAtOnce)}
 	m.backlog = backlog.Open(env.Store, kv.Key(kv.SpaceMix, []byte("backlog")), room, memory/4)
+	m.backlog.Saver = backlog.NewSaver(env.Store, kv.Key(kv.SpaceMix, []byte("saved")), memory/8, env.Key, env.OldKey)
 	m.follower = round.NewFollower(env, m.core, hooks.Upstream)
 	m.stirred = m.follower.Heard
 	m.follow(env.Directory.Get())
@@ -153,7 +154,7 @@ func (m *Mix) Bytes() int { return m.backlog.Bytes() }
 func (m *Mix) Run(ctx context.Context) {
 	var running sync.WaitGroup
 	defer must.Wait(&running)
-	for _, run := range []func(context.Context){m.keepWatch, m.follower.Run, m.road.Run} {
+	for _, run := range []func(context.Context){m.keepWatch, m.follower.Run, m.road.Run, m.backlog.Saver.Run, m.restore} {
 		running.Go(func() { run(ctx) })
 	}
 	for busy := true; m.awaitStep(ctx, busy); {

@@ -59,14 +59,8 @@ func TestARelaysRestartLosesNoForkThatGotRetry(t *testing.T) {
 				}
 				w.Within(time.Minute, "the relay is ready", func() bool { return w.answersReady(relay) })
 				w.Crowd(relay, 2*mix.CrowdSize)
-				var lost error
 				if time.Sleep(10 * time.Minute); !w.Proves(w.auditors[0], w.Open(fork.Note)) {
-					lost = errors.New("the fork is not out, though a crowd has come after it")
-				}
-				if restarts {
-					knownbug.Expect(t, "K179", lost)
-				} else if lost != nil {
-					t.Error(lost)
+					t.Error("the fork is not out, though a crowd has come after it")
 				}
 			})
 		})
