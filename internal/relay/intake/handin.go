@@ -1,7 +1,6 @@
 package intake
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"math"
@@ -23,8 +22,6 @@ const (
 	// turnBytes is what a turn takes, however long its heads: the memory of hand-ins has counted those.
 	turnBytes  = 8 << 10
 	shortQueue = fewSources * turnBytes
-	// Heads that were turned away unread are read with one part in lateParts of a core.
-	lateParts = 16
 )
 
 // A desk verifies the heads of hand-ins, and takes them to the backend.
@@ -52,7 +49,7 @@ func newDesk(backend Backend, l limits, m *metrics) *desk {
 func (d *desk) decide(ctx context.Context, x *exchange, pollen *Pollen) (ticket string, ok bool) {
 	if len(x.items) > turnHeads && !x.hold(len(x.items)*itemBytes) {
 		if !d.flood.flooding(x.from, x.suspect) {
-			d.readLater(ctx, x, d.backend.Logs(), x.unread())
+			d.readLater(x, x.unread(), true)
 		}
 		x.failBusy()
 		return "", false
@@ -71,12 +68,9 @@ func (d *desk) decide(ctx context.Context, x *exchange, pollen *Pollen) (ticket 
 	if unread := x.unread(); len(unread) > 0 {
 		d.metrics.shed.Add(float64(len(unread)))
 		flooding := d.flood.flooding(x.from, x.suspect)
-		if !hasRoom {
-			unread = slices.DeleteFunc(unread, func(it *item) bool { return !it.conflicts && !flooding })
-		}
 		// A few heads may be from an honest client that shares the flooder's address.
 		if !flooding || len(unread) <= 2*turnHeads {
-			d.readLater(ctx, x, logs, unread)
+			d.readLater(x, unread, hasRoom || flooding)
 		}
 		if flooding {
 			d.admit(ended, x, recalled, nil)
@@ -203,29 +197,6 @@ func (d *desk) check(x *exchange, logs *head.Logs, items []*item, hasRoom bool) 
 	}
 	done.Wait()
 	x.suspect = x.suspect || blamed.Load()
-}
-
-// readLater passes the items on, if they prove valid, with nobody waiting. Bad ones are not
-// held against their address, which would shut a flooder's neighbours out long after the flood.
-func (d *desk) readLater(ctx context.Context, x *exchange, logs *head.Logs, items []*item) {
-	client, among := x.client, len(items)
-	anyConflicts := slices.ContainsFunc(items, func(it *item) bool { return it.conflicts })
-	for _, it := range items {
-		format, raw := it.format, bytes.Clone(it.raw)
-		at := place{Urgent: it.conflicts, Sender: x.from}
-		fits := d.late.add(job{at: at, bytes: len(raw) + checkBytes, run: func() {
-			if ctx.Err() != nil {
-				return
-			}
-			kept := &item{format: format, raw: raw}
-			if d.open(logs, kept, false); !kept.head.IsZero() {
-				d.backend.Admit(ended, HandIn{Client: client, Heads: []head.Head{kept.head}, Among: among})
-			}
-		}})
-		if !fits && !anyConflicts {
-			return
-		}
-	}
 }
 
 // claimsConflict reports whether an item, if it proves valid, conflicts with the mirror.

@@ -1,10 +1,8 @@
 package intake
 
 import (
-	"errors"
 	"testing"
 
-	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/shared/api"
 )
@@ -15,9 +13,5 @@ func TestAFullRelayReadsAForkThatItsMirrorCannotJudge(t *testing.T) {
 	r.handIn(noteLog.Fork("old", 1).Sign(1001).Note).want(t, 503, api.Retry)
 	r.full.Store(false)
 	must.Do(r.stop())
-	var symptom error
-	if r.verified() == 0 {
-		symptom = errors.New("the fork was dropped unread, and needs its client's next try")
-	}
-	knownbug.Expect(t, "K48", symptom)
+	r.wantCalls(t, "Mix 1001")
 }

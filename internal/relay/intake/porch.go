@@ -108,8 +108,7 @@ func (p *porch) sheds(x *exchange, isLate func() bool) bool {
 	if len(x.items) <= turnHeads && !slices.ContainsFunc(unread, func(it *item) bool { return !d.backend.MayRecall(it.raw) }) && !isLate() {
 		return false
 	}
-	if d.metrics.shed.Add(float64(len(unread))); hasRoom {
-		d.readLater(p.front.ctx, x, logs, unread)
-	}
+	d.metrics.shed.Add(float64(len(unread)))
+	d.readLater(x, unread, hasRoom)
 	return true
 }

@@ -39,6 +39,7 @@ type queue struct {
 	mu           sync.Mutex
 	room         *fair.Bound[source]
 	urgent, rest fair.Queue[source, job]
+	parked       []job
 	urgentsTurn  bool
 	closed       bool
 	turns        int // that sources have had
@@ -59,6 +60,8 @@ type job struct {
 	bytes int
 	run   func()
 	done  *sync.WaitGroup // may be nil
+	// mayRun, if set, parks the job until unpark finds it true. It keeps its room meanwhile.
+	mayRun func() bool
 	// first is set if its source had no job waiting, and somebody waits for this one.
 	first bool
 }
@@ -74,6 +77,10 @@ func (q *queue) add(j job) bool {
 	if q.closed || !j.at.Urgent && q.crowded() || !q.room.Take(j.at, j.bytes) {
 		return false
 	}
+	if j.mayRun != nil {
+		q.parked = append(q.parked, j)
+		return true
+	}
 	if j.done != nil {
 		if waiting, _ := q.rest.Of(j.at.Sender); waiting == 0 && !j.at.Urgent {
 			j.first, q.newcomers = true, append(q.newcomers, arrival{time.Now(), q.turns})
@@ -87,6 +94,28 @@ func (q *queue) add(j job) bool {
 	}
 	q.wake.Raise()
 	return true
+}
+
+// unpark puts the oldest jobs that may run in line, so many at most. One goroutine calls it.
+func (q *queue) unpark(most int) {
+	q.mu.Lock()
+	parked := q.parked
+	q.parked = nil
+	q.mu.Unlock()
+	var due []job
+	parked = slices.DeleteFunc(parked, func(j job) (isDue bool) {
+		if isDue = len(due) < most && j.mayRun(); isDue {
+			due = append(due, j)
+		}
+		return isDue
+	})
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.parked = append(parked, q.parked...)
+	for _, j := range due {
+		q.rest.Push(j.at.Sender, j, 0)
+		q.wake.Raise()
+	}
 }
 
 // isCrowded reports whether only urgent jobs would be added now.

@@ -109,7 +109,7 @@ func (f *front) startWorkers(workers *sync.WaitGroup) {
 	if f.desk == nil {
 		return
 	}
-	workers.Go(func() { f.desk.late.work(f.ctx, lateParts, f.guard) })
+	workers.Go(func() { f.desk.readLate(f.ctx, f.guard) })
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() { f.desk.checks.work(f.ctx, 1, f.guard) })
 		workers.Go(func() { f.desk.collects.work(f.ctx, 1, f.guard) })

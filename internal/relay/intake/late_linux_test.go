@@ -1,0 +1,50 @@
+package intake
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"keelstone.example/treepollen/internal/machine/bubble"
+	"keelstone.example/treepollen/internal/machine/knownbug"
+	"keelstone.example/treepollen/internal/shared/api"
+)
+
+// turnedAway has a full relay hang up on a head from each of some clients, and then on a fork. It returns what is read once the road has room.
+func turnedAway(t *testing.T, clients []int) (calls []string) {
+	bubble.Test(t, func(t *testing.T) {
+		backend := newFakeBackend()
+		backend.full.Store(true)
+		f, ordinary := newFront(t.Context(), Config{Backend: backend}), requestOf(api.PollinatePath, "", note(2))
+		go f.desk.readLate(t.Context(), f.guard)
+		for _, n := range clients {
+			f.porch.turnsAway(client(n), ordinary, never)
+		}
+		f.porch.turnsAway(client(0), requestOf(api.PollinatePath, "", noteLog.Fork("old", 1).Sign(1001).Note), never)
+		time.Sleep(time.Minute)
+		backend.wantCalls(t)
+		backend.full.Store(false)
+		time.Sleep(2 * time.Minute)
+		calls, _ = backend.takeCalls()
+	})
+	return calls
+}
+
+func TestAFloodFromOneAddressLeavesAFullRelayRoomForAnOldFork(t *testing.T) {
+	if !slices.Contains(turnedAway(t, slices.Repeat([]int{1}, 10_000)), "Mix 1001") {
+		t.Error("the fork was dropped unread")
+	}
+}
+
+func TestAFullRelayReadsAnOldForkBehindThousandsOfClients(t *testing.T) {
+	clients := make([]int, 10_000)
+	for n := range clients {
+		clients[n] = 1 + n
+	}
+	var symptom error
+	if !slices.Contains(turnedAway(t, clients), "Mix 1001") {
+		symptom = errors.New("the fork was dropped unread, and needs its client's next try")
+	}
+	knownbug.Expect(t, "K48", symptom)
+}
