@@ -2,16 +2,16 @@ package home
 
 import (
 	"context"
-	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/bubble"
 	"keelstone.example/treepollen/internal/machine/host"
-	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/machine/peer"
+	"keelstone.example/treepollen/internal/shared/entry"
 	"keelstone.example/treepollen/internal/shared/replica"
 )
 
@@ -36,6 +36,8 @@ func TestAFullRelayStopsPullingHeadsThatItHasNoRoomFor(t *testing.T) {
 		for range heads {
 			must.Do(h.store())
 		}
+		open := log.Head(head.Tree{N: 2})
+		h.holders["auditor-0"].Keep(t.Context(), []Judged{{Head: open}})
 		time.Sleep(2 * postPause)
 		h.lose("auditor-2")
 		h.lose("relay-0")
@@ -49,10 +51,11 @@ func TestAFullRelayStopsPullingHeadsThatItHasNoRoomFor(t *testing.T) {
 		if time.Sleep(time.Minute); !k.isFull() {
 			t.Fatal("the relay has room left")
 		}
-		var waste error
 		if pulled.Load() >= heads {
-			waste = fmt.Errorf("with room for a few of %d heads, it pulled %d", heads, pulled.Load())
+			t.Errorf("with room for a few of %d heads, it pulled %d", heads, pulled.Load())
 		}
-		knownbug.Expect(t, "K197", waste)
+		if _, held := k.Get(entry.HeadKey(open)); !held {
+			t.Error("it has left out a head without a proof, for which it has room")
+		}
 	})
 }

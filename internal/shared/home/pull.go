@@ -84,7 +84,14 @@ func (k *Holder) countedOn(from string, offers []replica.Offer) (count int) {
 // step makes a pull's next call, if it has one.
 func (k *Holder) step(ctx context.Context, name string, p *replica.Pull, s *sieve) (more bool, err error) {
 	var request replica.Request
-	if k.charge(name, k.timed(func() { request, more = k.next(name, p) })); !more {
+	isFull := k.isFullForAbsentAuditors()
+	if k.charge(name, k.timed(func() {
+		// It would refuse every proven head, but for the proof of one that it has.
+		if request, more = k.next(name, p); isFull && request.Fetch != nil && k.room.openByShard[request.Fetch.Span.Shard] == 0 {
+			p.Forgo(request.Fetch)
+			s.firstWanted = 0
+		}
+	})); !more {
 		return false, nil
 	}
 	call, cancel := peer.Patient(ctx, pullLimit)

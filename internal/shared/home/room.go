@@ -31,6 +31,7 @@ type room struct {
 	budget       int64
 	open, proven int64
 	openByLog    map[head.LogID]int64
+	openByShard  [256]int64
 	// spent is set while the whole store is over the budget.
 	spent   bool
 	crowded clock.Signal
@@ -79,6 +80,7 @@ func (r *room) charge(key, value []byte, sign int64) {
 		r.proven += sign * int64(keySize+len(value))
 	} else if value != nil {
 		r.open += sign * rec.openSize()
+		r.openByShard[key[0]] += sign
 		r.openByLog[entry.LogOf(headKey(key))] += sign * rec.openSize()
 	}
 }

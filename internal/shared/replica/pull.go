@@ -97,6 +97,11 @@ func (p *Pull) Next() (Request, bool) {
 	return Request{Fetch: &Fetch{*span, have, p.r.floor}}, true
 }
 
+// Forgo has the fetch that Next has just returned leave out all that any floor can. The shard counts as lacking those records.
+func (p *Pull) Forgo(f *Fetch) {
+	f.Floor, p.differ[0].lacking = math.MaxInt64, true
+}
+
 // Split deals the shards that are left among at most n pulls, which can go on side by side.
 func (p *Pull) Split(n int) (parts []*Pull) {
 	for differ := range slices.Chunk(p.differ, max((len(p.differ)+n-1)/n, 1)) {
