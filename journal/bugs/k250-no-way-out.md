@@ -15,6 +15,6 @@ A relay with no way out also frees nothing by a detour: a site of three would ot
 
 **Rejected.** Counting only durable parcels as sent would let one custodian with a slow disk end a lease among three relays.
 
-**Left.** [K330](k330-site-makes-its-own-copies.md).
+**Left.** The rest of [K330](k330-site-makes-its-own-copies.md).
 
 **Cost.** One field in two messages. Such a relay's heirs see its pending heads.

@@ -34,19 +34,22 @@ The lost heads that `two-cores/lost-auditors` reports on an overloaded machine h
 So all three homes of some consistent heads had lost their disks. Refilling is now [quicker](n3-slow-to-be-ready.md), and the scenario is unchanged.
 
 **Test.** `TestSixtyRelaySet` and `TestSmall` (test/scenarios) were marked, and a late run got six minutes of overtime. That mark could not tell a slower product from a slower machine.
-It went in e064422, once the set had passed three times without needing it. `TestAFullRelayReadsAForkThatItsMirrorCannotJudge` (intake) is marked for the old fork that is turned away.
+It went in e064422, once the set had passed three times without needing it. `TestAFullRelayReadsAnOldForkBehindThousandsOfClients` (intake) is marked for the old fork that is turned away.
 The slow drain shows only in `surge`, whose runs are too long for CI.
 
 **On the new road,** a relay [acknowledges only what it can get out](../door-and-admission.md). [The overload cases](../overload-cases.md) have the runs.
 
 ## The old fork that is dropped unread
 
-No design was found. A relay drops heads unread only when it has 30 s of acknowledged heads and 150 s of spare ones. A fork that the mirror cannot judge looks like any other old head, even after its signature check.
+A relay leaves heads unread only when it has 30 s of acknowledged heads and 150 s of spare ones. It used to drop them. They now wait in the 4 MiB for unread heads, which addresses share,
+and are read once the road has room. So a short burst, or a flood from a few addresses, loses no other client's fork. That costs a copy of each head that is turned away.
+`TestAFullRelayReadsAForkThatItsMirrorCannotJudge` and `TestAFloodFromOneAddressLeavesAFullRelayRoomForAnOldFork` (intake) show it.
+
+That room holds about 4,000 heads, and the next fork is lost as before. A fork that the mirror cannot judge looks like any other old head, even after its signature check.
 So keeping it means keeping all, and while more come than the road takes, any room fills. These were rejected by reasoning:
 
 | Design | Why not |
 |---|---|
-| Keep such heads in the 4 MiB for unread ones, until the road has room | That passes the marked test. But it holds about 6,000 heads, one second of the busiest relay's, and the next fork is lost as before. |
 | Put them on the disk | More spare heads by another name. They would be out after the ten minutes, and delay those that could be in time. |
 | Keep a random sample | A fork's chance stays the road's share of all heads. |
 
