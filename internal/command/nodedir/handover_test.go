@@ -1,7 +1,7 @@
 package nodedir
 
 import (
-	"errors"
+	"bytes"
 	"os"
 	"regexp"
 	"strings"
@@ -9,7 +9,6 @@ import (
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/head/headtest"
-	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/shared/directory"
 )
@@ -40,18 +39,37 @@ func TestANewKeepersFirstEditionIsCheckedLikeAnyOther(t *testing.T) {
 
 func TestTheFirstEditionAfterALostKeyIsCheckedLikeAnyOther(t *testing.T) {
 	old, logs := Keeper{Dir: t.TempDir()}, []head.LogConfig{headtest.NewSigner("log.example/a").Config()}
-	must.Get(InitNetwork(Network{Dir: old.Dir, Logs: logs, Nodes: must.Get(Loopback(3, 6, 7000))}))
+	must.Get(InitNetwork(Network{Dir: old.Dir, Logs: logs, Nodes: must.Get(Loopback(5, 6, 7000))}))
 	last := must.Get(ReadDirectory(old.path(DirectoryFile), Public(must.Get(old.Key()))))
 	homes := strings.ReplaceAll(strings.Join(last.Shards(directory.Auditor)[0].Present, ""), "auditor-", "")
-	source := regexp.MustCompile(`\[\[node]]\nname = 'auditor-[`+homes+`]'\n(\w.*\n)*`).ReplaceAll(last.Bytes(), nil)
-	next := Keeper{Dir: t.TempDir()}
-	must.Do(next.Create(NewKey(), directory.Spec{Logs: logs}))
-	must.Do(os.WriteFile(next.path(SourceFile), source, 0o644))
-	var symptom error
-	if _, _, err := next.Sign(false); err == nil {
-		symptom = errors.New("an edition without all three homes of a shard is signed")
-	} else if !strings.Contains(err.Error(), "copies of shard") {
-		t.Fatal(err)
+	without := func(names string) string { return `\[\[node]]\nname = '` + names + `'\n(\w.*\n)*` }
+	rekeyed := func(overlaps bool) (entries string) {
+		for _, name := range last.Shards(directory.Auditor)[0].Present {
+			node, _ := last.Node(name)
+			key, oldKey := NewKey(), NewKey()
+			if node.Key = Public(key); overlaps {
+				node.OldKey = Public(oldKey)
+			}
+			entries += string(must.Get(node.SignedSource(key, oldKey)))
+		}
+		return entries
 	}
-	knownbug.Expect(t, "Q5", symptom)
+	for _, c := range []struct{ pattern, edit, entries, refusal string }{
+		{`(?m)^serial = 1`, "serial = 2", "", ""},
+		{without("auditor-[12]"), "", "", ""},
+		{without("relay-1"), "", "", ""},
+		{without("auditor-[" + homes + "]"), "", "", "the auditors' copies of shard 0"},
+		{without("auditor-[" + homes + "]"), "", rekeyed(false), "the auditors' copies of shard 0"},
+		{without("auditor-[" + homes + "]"), "", rekeyed(true), ""},
+	} {
+		next, source := Keeper{Dir: t.TempDir()}, regexp.MustCompile(c.pattern).ReplaceAll(last.Bytes(), []byte(c.edit))
+		if bytes.Equal(source, last.Bytes()) {
+			t.Fatalf("%s matches nothing", c.pattern)
+		}
+		must.Do(next.Create(NewKey(), directory.Spec{Logs: logs}))
+		must.Do(os.WriteFile(next.path(SourceFile), append(source, c.entries...), 0o644))
+		if _, _, err := next.Sign(false); (err == nil) != (c.refusal == "") || err != nil && !strings.Contains(err.Error(), c.refusal) {
+			t.Errorf("%s: want the refusal %q, got %v", c.pattern, c.refusal, err)
+		}
+	}
 }

@@ -95,13 +95,39 @@ func (d *Directory) StepNotes(next Spec) []byte {
 	return notes
 }
 
-// CheckFirstStep is CheckStep from the edition of the notes in a source, if it has any.
+// CheckFirstStep is CheckStep from the edition that a source was handed over or copied from, if it was.
 func CheckFirstStep(source []byte, next *Directory) error {
 	old := stepNotesIn(source, next.Salt())
 	if handed, err := ParseSource("", source); err == nil {
-		old.Placement = handed.Placement
+		if old.Placement = handed.Placement; len(old.Nodes) == 0 {
+			old.Nodes = handed.placedNodes()
+		}
 	}
 	return CheckStep(&Directory{spec: old, rings: map[Role]ring{Relay: newRing(old, Relay), Auditor: newRing(old, Auditor)}}, next)
+}
+
+// placedNodes is the nodes of the edition whose placement a source has. Of one that has lost its entry, only the name and the role are left.
+func (s Spec) placedNodes() []Node {
+	nodes := slices.DeleteFunc(slices.Clone(s.Nodes), func(n Node) bool { _, placed := s.Placement.places[n.Name]; return !placed })
+	for i, node := range nodes {
+		if _, isNew := s.EntrySignatures[node.Name]; isNew { // No edition has an entry's signature.
+			nodes[i].Key = node.OldKey
+		}
+	}
+	auditors := nameSet{}
+	if table := s.Placement.shards[Auditor]; table != nil {
+		for _, holders := range table {
+			for _, name := range slices.Concat(holders.Present, holders.Previous) {
+				auditors[name] = true
+			}
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(s.Placement.places)) {
+		if !slices.ContainsFunc(s.Nodes, func(n Node) bool { return n.Name == name }) {
+			nodes = append(nodes, Node{Name: name, Role: map[bool]Role{false: Relay, true: Auditor}[auditors[name]]})
+		}
+	}
+	return nodes
 }
 
 // stepNotesIn reads only what comes before the first table, since applicants write the entries.
