@@ -8,10 +8,9 @@
 
 **Fix.** Heads that were public before an auditor started are paired only once it is ready, or after 30 s (`judge/refill.go`). A new head never waits.
 
-A fork must not wait for that, so its date is mended afterwards. Once caught up, the auditor asks the others for the pieces that it has made since its start, and takes their earliest date (`judge/dates.go`).
-If no auditor has the piece, it takes the middle one of the relays' dates.
+A fork must not wait for that, so its date is mended afterwards. The node [asks the others](k243-misdated-evidence.md#a-liar-could-still-backdate) for the pieces that it has got since its start.
 
-**Limits.** The later date shows until then. It stays if no holder answers. A restart before then used to keep it too, so the store now notes since when dates are owed.
+**Limits.** The later date shows until then. It used to stay if no holder answered at once; the node now asks again until an auditor and half of its relays have. A restart before then used to keep it too, so the store notes since when dates are owed.
 An honest head that is still unresolved after the wait is paired too, rightly: it may be a second fork.
 
 **Cost.** Two old rivals that no auditor has paired wait for up to 30 s at one that has just started. Each piece that was made while catching up costs a call to each auditor.
@@ -19,3 +18,4 @@ An honest head that is still unresolved after the wait is paired too, rightly: i
 **Tests.** `TestANewDiskListsNoForkAgain`, `TestEvidenceThatANewDiskMakesAgainKeepsItsDate` (sim).
 
 For the restart: `TestAForkKeepsItsDateThoughTheNewDiskThatMadeItAgainRestarts` (sim).
+For silent holders: `TestAForkGetsItsDateBackThoughNoHolderAnswersAtFirst` (sim), which blocks only the new method.

@@ -11,5 +11,16 @@ About fifty functions had such a deferred wait. All now defer `must.Wait`, which
 
 **Tests.** `TestEvidenceOfAnyDateCanBeShown`, `TestAnAnswerThatCannotBeEncodedIsAnError` (ledger), `TestADeferredWaitHoldsBackNoPanic` (must). The rig's `misdate-evidence` shows it on real processes.
 
-**Left.** A node that catches up still takes one relay's word for any date between 1970 and now, so a liar can falsify `first_seen`. A fix would keep the piece at once and then ask several nodes for its date, as auditors do for the pieces that they make.
-It was not tried. `TestOneRelayCannotBackdateEvidenceAtANodeThatCatchesUp` (ledger) is expected to fail.
+## A liar could still backdate
+
+A node that caught up took one relay's word for any date since 1970.
+
+**Fix.** That word now says only that the piece is older than this run. The node keeps the piece at once, and asks the auditors and its 15 relays for the date (`ledger/dates.go`).
+It takes the earliest that an auditor gives, or that more than f, and more than a third, of the relays bear out. This replaces the auditors' own [search for dates](f10-forks-listed-again.md), and relays do it too.
+
+**Cost.** The method `ledger.dates`: a few calls to each of those nodes at a start, for each 1,024 pieces in doubt. Until they answer, the piece shows the time of the start.
+Earlier releases refuse the method, so that lasts until some are upgraded. A date that only a third of the relays still have is lost.
+
+**Left.** Evidence of a removed log still takes a relay's date. It shows only if the log is listed again. `TestOneRelayCannotBackdateTheEvidenceOfARemovedLog` (ledger) is expected to fail.
+
+**Tests.** `TestOneRelayCannotBackdateEvidenceAtANodeThatCatchesUp`, `TestAPieceTakesTheDateThatEnoughRelaysBearOut` (ledger), `TestOneRelaysDateDoesNotCountAtANewDisk` (sim). On real processes, the rig's `misdate-evidence-control` no longer dates a fork in 2020.

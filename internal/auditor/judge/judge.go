@@ -139,7 +139,7 @@ func (j *Judge) Run(ctx context.Context) {
 	defer must.Wait(&running)
 	unsure := j.lastOpened() // Before the feed brings newer ones.
 	running.Go(func() { j.resend(ctx, unsure) })
-	for _, run := range []func(context.Context){j.Ledger.Run, j.Homes.Run, j.review, j.doChores, j.tendCopies, j.tendRanges, j.seekBranches, j.endRefill, j.restoreDates, j.sweepLinks, j.renewPolled} {
+	for _, run := range []func(context.Context){j.Ledger.Run, j.Homes.Run, j.review, j.doChores, j.tendCopies, j.tendRanges, j.seekBranches, j.endRefill, j.sweepLinks, j.renewPolled} {
 		running.Go(func() { run(ctx) })
 	}
 	running.Go(func() { j.seekBacking(ctx) })

@@ -69,6 +69,9 @@ func (f *Feed) HasVitals() bool { return f.ready.hasVitals.Load() && !f.Lags() }
 
 func (f *Feed) isBlank() bool { return f.ready.blank.Load() || f.Lags() }
 
+// HasNewDisk reports whether this disk has yet to catch up for the first time.
+func (f *Feed) HasNewDisk() bool { return f.ready.blank.Load() }
+
 // IsFounder reports whether this auditor found the network new.
 func (f *Feed) IsFounder() bool { return f.ready.founder.Load() }
 

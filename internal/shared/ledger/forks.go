@@ -273,6 +273,12 @@ func (l *Ledger) EvidenceSince(log head.LogID, since int64) (keys []feed.Key) {
 
 // Backdate notes that the piece of a key was seen earlier than its record says.
 func (l *Ledger) Backdate(key feed.Key, seen int64) {
+	var isEarlier bool
+	if l.with(entry.LogOf(key), func(p *page) { isEarlier = seen < p.forks.seen[key] }); !isEarlier {
+		return
+	}
+	l.backdating.Lock()
+	defer l.backdating.Unlock()
 	if record, held := l.Feed.Get(key); held && seen < record.Time && l.isVerified(record) {
 		l.Feed.Amend(key, func(e *feed.Entry) { e.Time = seen })
 		record.Time = seen

@@ -55,8 +55,13 @@ type Ledger struct {
 	judge         Judge
 	evidenceTurns chan struct{}
 	doubtsAge     clock.Signal
+	doubtsDate    clock.Signal
+	// beforeStart is the last second before this run.
+	beforeStart int64
 	// placing keeps two pieces of evidence from being given one key.
 	placing sync.Mutex
+	// backdating lets the earliest of several dates win.
+	backdating sync.Mutex
 
 	// loadingReports orders the readings of stored reports.
 	loadingReports sync.Mutex
@@ -82,6 +87,8 @@ type page struct {
 // New opens the ledger in env's store.
 func New(env host.Env, options Options) *Ledger {
 	l := &Ledger{env: env, judged: options.Judge != nil, judge: options.Judge, evidenceTurns: make(chan struct{}, evidenceAtOnce), doubtsAge: clock.NewSignal(), logs: map[head.LogID]*page{}}
+	l.doubtsDate, l.beforeStart = clock.NewSignal(), clock.Now().Unix()-1
+	askDates.Handle(env.Mux, l.serveDates)
 	feeds := feed.Options{
 		Sink:    l.sinkFor(l.keep),
 		Version: env.Version,
@@ -134,6 +141,8 @@ func (l *Ledger) Load() {
 func (l *Ledger) Run(ctx context.Context) {
 	var running sync.WaitGroup
 	defer must.Wait(&running)
+	undated := l.undatedSince() // Before the feed marks the disk.
+	running.Go(func() { l.restoreDates(ctx, undated) })
 	running.Go(func() { l.Feed.Run(ctx) })
 	running.Go(func() { l.Mirrors.Run(ctx) })
 	running.Go(func() { l.checkReportAges(ctx) })

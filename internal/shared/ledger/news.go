@@ -69,6 +69,9 @@ func (l *Ledger) sinkFor(take func(News)) func(feed.Delivery) error {
 				return fmt.Errorf("an entry for %s: %w", log.Origin, err)
 			}
 		}
+		if d.Author == "" && l.doubtDates(news.Evidence) {
+			defer l.doubtsDate.Raise()
+		}
 		if d.Author != "" || !l.CaughtUp() {
 			for i := range news.Evidence {
 				news.Evidence[i].Among = d.Evidence
