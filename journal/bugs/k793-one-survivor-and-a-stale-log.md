@@ -16,4 +16,4 @@
 
 **Test.** `TestAuditorsThatReplaceTwoDeadOnesAreReadyOnlyWithTheSurvivorsHashes` (sim).
 
-An independent test found that a `rekey` with an overlap counted as a removal, and held up a later new disk while a url lagged. It no longer counts. Only that test's script checks this.
+An independent test found that a `rekey` with an overlap counted as a removal, and held up a later new disk while a url lagged. It no longer counts. `TestANewKeyCountsAsARemovalOnlyWithoutAnOverlap` (mirror) checks this.

@@ -10,4 +10,4 @@
 
 **Cost.** A successor that restarts after it has taken a witness call, and before it has cosigned pollen, does not wait. The wait still has no `problem`.
 
-**Tests.** None in the repository: it takes a pledge of a584703. The independent test's script was run again.
+**Test.** `TestAnUpgradedAuditorWhoseWitnessCallsPassedItsPollsIsReadyBesideALeaver` (sim) strips the record that a584703 lacks. The independent test's script was run again too.
