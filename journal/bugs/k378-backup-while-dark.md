@@ -14,7 +14,10 @@
 
 **What was rejected.** Beginning again at the pledge, as an empty disk does. The backup's verdicts rest on its tip, which may be on another branch.
 
-**What is left.** A backup whose size no node knows any more, or with a pledge under a removed key, waits for the log. It is no longer ready meanwhile, so no second auditor is replaced, and `problem` says to use an empty disk. To begin at the pledge unasked would give up the backup's hashes for the later ones, and a pledge under a removed key has no head to begin at.
-`TestABackupBelowAPledgeUnderARemovedKeyIsNotReady` (sim) checks that, and is expected to fail for the tip.
+A pledge under a removed key was at first left out. The directory still names that key, so the tip now grows to such a head too, unless a new pin overrules it: `TestABackupRegainsAPledgeUnderARemovedKey` (sim).
+
+**What is left.** A backup whose size no node knows any more waits for the log. It is not ready meanwhile, so no second auditor is replaced, and `problem` says to use an empty disk.
+No fix can link the two: the hashes between them are nowhere, and without them the backup's tip may be on another branch. To begin at the pledge unasked would give up the backup's hashes for the later ones.
+`TestABackupThatNobodyLinksToItsPledgeIsNotReady` (sim) checks that, and is expected to fail for the tip.
 
 **Cost.** A restarted auditor's refill waits for the search for its pledge.

@@ -14,4 +14,10 @@
 
 **Cost.** The tip shows only once the pledge is read.
 
-**What is left.** If the pledge is ahead of such a tip, as in a backup, the tip stays aside until the log signs under its new key. Without the log, nothing on that disk tells it from [a thief's](k633-backup-with-a-thiefs-tip.md). The pledge's lineage could, if it has the tip's size; that was not tried. Expected to fail: `TestAnOldPinOverrulesNoTipOfAnUpgradedBackup` (sim).
+**A backup.** If the pledge is ahead of such a tip, the tip is restored once the pledge's lineage or a relay's hashes [link the two](k378-backup-while-dark.md). [A thief's tip](k633-backup-with-a-thiefs-tip.md) has no such link.
+The lineage alone, the first try, only served a backup that was one pledge behind.
+
+**The real store.** That passed in simulation and failed with a store of a584703, which keeps no link to a pin from before its mirror began. The first fix had the same gap.
+A tip is now kept for the pledge unless its branch is known to conflict with the pin. That costs nothing in safety: a pledge that the pin does not overrule binds the auditor anyway.
+
+**Tests.** `TestAnOldPinOverrulesNoTipOfAnUpgradedBackup`, `TestAnOldPinOverrulesNoTipOfAStoreThatLacksItsLink` (sim).

@@ -28,6 +28,9 @@ func (w *Witness) bindMirrors(heard []pledge.Claim) {
 			m.Pin(log.Pin)
 		case err != nil || len(heard) > 0 || !hasTip(m):
 			m.Bind(claim.Tree, h, claim.Lineage)
+			if former, formerErr := d.Known().Open(claim.Checkpoint); err != nil && formerErr == nil {
+				m.NoteFormerPledge(former)
+			}
 		}
 		m.Resume()
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/machine/host"
 	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/rig/sim"
@@ -108,7 +109,7 @@ func TestBackupsAreAtTheirPledgesOnceTheyAreReady(t *testing.T) {
 	}
 }
 
-func TestABackupBelowAPledgeUnderARemovedKeyIsNotReady(t *testing.T) {
+func TestABackupRegainsAPledgeUnderARemovedKey(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		log := logOfSize(simlog.Tiles, 1000)
 		w := newWorld(t, 3, 1, directory.Timing{}, sim.Log{Log: log})
@@ -123,6 +124,32 @@ func TestABackupBelowAPledgeUnderARemovedKeyIsNotReady(t *testing.T) {
 			spec.Logs[0].Key = simlog.New(simlog.Config{Origin: log.Origin(), KeyOf: "example.com/new-key"}).Key()
 		})
 		w.awaitEdition()
+		w.SetDisk(name, backup)
+		w.Boot(name)
+		time.Sleep(2 * time.Minute)
+		if size := w.logStatus(name).Size; size != log.Size() || !w.answersReady(name) {
+			t.Errorf("the auditor is at %d, has cosigned %d, and has the problem %q", size, log.Size(), w.Status(name).Problem)
+		}
+	})
+}
+
+func TestABackupThatNobodyLinksToItsPledgeIsNotReady(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		log := logOfSize(simlog.RFC6962, 1000)
+		w := newWorld(t, 3, 1, directory.Timing{}, sim.Log{Log: log})
+		w.BootAll()
+		w.pollenReaches(time.Minute, log.Size())
+		w.pollenReaches(time.Minute, log.Grow(333).Size)
+		name := w.auditors[0]
+		w.Disk(name).WriteSync(&kv.Batch{})
+		backup := w.Disk(name).CrashImage()
+		for range 3 {
+			w.pollenReaches(time.Minute, log.Grow(700).Size)
+		}
+		log.Set(simlog.Dark)
+		w.Prepare = func(env *host.Env) { // As if the relays no longer knew the backup's size.
+			env.Net = walled{env.Net, func(_, method string) bool { return method == "mirror.follow" }}
+		}
 		w.SetDisk(name, backup)
 		w.Boot(name)
 		time.Sleep(2 * time.Minute)

@@ -1,12 +1,13 @@
 package sim_test
 
 import (
-	"errors"
+	"fmt"
+	"net/http"
+	"strings"
 	"testing"
 	"time"
 
 	"keelstone.example/treepollen/head"
-	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/rig/sim"
 	"keelstone.example/treepollen/internal/rig/simlog"
@@ -108,27 +109,62 @@ func TestAPledgeOnAnotherBranchBringsNoOverruledTipBack(t *testing.T) {
 }
 
 func TestAnOldPinOverrulesNoTipOfAnUpgradedBackup(t *testing.T) {
+	for _, pledges := range []int{1, 3} {
+		t.Run(fmt.Sprint(pledges, " pledges behind"), func(t *testing.T) { restoreUpgradedBackup(t, pledges) })
+	}
+}
+
+func restoreUpgradedBackup(t *testing.T, pledges int) {
 	simulate(t, func(t *testing.T) {
 		log := simlog.New(simlog.Config{Origin: "example.com/log", Size: 1500})
 		w := newWorld(t, 3, 1, directory.Timing{}, sim.Log{Log: log})
 		w.Amend(pinning(log.Tree(700)))
 		w.BootAll()
 		w.pollenReaches(time.Minute, 1500)
+		w.pollenReaches(time.Minute, log.Grow(33).Size)
 		name, id := w.auditors[0], w.Directory().Logs().All()[0].ID()
 		w.Disk(name).WriteSync(&kv.Batch{})
 		backup := w.Disk(name).CrashImage()
 		var forgetPin kv.Batch
 		forgetPin.Delete(kv.Key(kv.SpaceMirror, id[:], []byte{'o'}))
 		backup.WriteSync(&forgetPin)
-		w.pollenReaches(time.Minute, log.Grow(100).Size)
+		for range pledges {
+			w.pollenReaches(time.Minute, log.Grow(100).Size)
+		}
 		w.retireUnderNewKey(log, 700)
 		w.SetDisk(name, backup)
 		w.Boot(name)
 		time.Sleep(2 * time.Minute)
-		var symptom error
-		if w.logStatus(name).Size == 0 {
-			symptom = errors.New("the auditor has set its true tip aside")
+		if size := w.logStatus(name).Size; size != log.Size() {
+			t.Errorf("the auditor is at %d, though it has cosigned %d", size, log.Size())
 		}
-		knownbug.Expect(t, "K482", symptom)
+	})
+}
+
+// a584703 keeps no link to a pin that lies before the start of its mirror.
+func TestAnOldPinOverrulesNoTipOfAStoreThatLacksItsLink(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		log := simlog.New(simlog.Config{Origin: "example.com/log", Size: 1500})
+		w := newWorld(t, 3, 1, directory.Timing{}, sim.Log{Log: log})
+		w.behind(refusing(http.StatusNotFound, "", func(r *http.Request) bool { return strings.HasSuffix(r.URL.Path, "tile/0/002") })).BootAll()
+		w.pollenReaches(time.Minute, 1500)
+		w.amend(w.relays[0], pinning(log.Tree(700)))
+		w.awaitEdition()
+		w.pollenReaches(time.Minute, log.Grow(100).Size)
+		name, id := w.auditors[0], w.Directory().Logs().All()[0].ID()
+		if _, linked := w.Node(name).Auditor.Judge.Mirrors.Of(id).RootAt(700); linked {
+			t.Fatal("the store has the link")
+		}
+		w.retireUnderNewKey(log, 700)
+		var forgetPin kv.Batch
+		forgetPin.Delete(kv.Key(kv.SpaceMirror, id[:], []byte{'o'}))
+		w.Disk(name).WriteSync(&forgetPin)
+		for start := range 2 {
+			w.Boot(name)
+			time.Sleep(time.Minute)
+			if size := w.logStatus(name).Size; size != 1600 {
+				t.Errorf("after start %d, the auditor has size %d", start+1, size)
+			}
+		}
 	})
 }

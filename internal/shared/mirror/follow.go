@@ -197,6 +197,9 @@ func (m *Mirror) position(toAuditor bool, room int) Position {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	b := m.branch
+	if _, _, lost := m.lostPledge(); lost && !toAuditor {
+		b = m.storedBranch()
+	}
 	if b.tip.IsZero() || toAuditor && !m.stuckSince.IsZero() && time.Since(m.stuckSince) >= m.set.timing().Grace {
 		return m.wantingPledge(Position{Log: m.shelf.log, Tip: head.Tree{N: -1}}, room)
 	}

@@ -45,6 +45,8 @@ type Mirror struct {
 	pledged atomic.Pointer[head.Head]
 	// unsigned stands in for it if no listed key has signed the pledged tree.
 	unsigned atomic.Pointer[head.Tree]
+	// formerPledge is the head of that tree, if a removed key verifies it.
+	formerPledge atomic.Pointer[head.Head]
 	// offPledge is set if the branch has passed them by.
 	offPledge atomic.Bool
 	// unbound is set while the pledge may be on a branch that this auditor has left.

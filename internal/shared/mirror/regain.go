@@ -34,9 +34,9 @@ func (s *Set) regainPledges(ctx context.Context, relay string) {
 // staysBelowPledge is regainPledge for a row. It reports whether there is still a link to look for.
 func (m *Mirror) staysBelowPledge(row Row) (stays bool) {
 	m.update(head.MaxTreeSize, func() bool {
-		p, _ := row.patch(m.branch) // A bad row adds nothing.
+		p, _ := row.patch(m.storedBranch()) // A bad row adds nothing.
 		moved := m.regainPledge(p)
-		_, stays = m.lostPledge()
+		_, _, stays = m.lostPledge()
 		return moved
 	})
 	return stays
@@ -72,22 +72,28 @@ func (m *Mirror) NoteCosigning(size int64) {
 	m.shelf.store.Write(&batch)
 }
 
-// lostPledge returns the pledged head, if the tip is below it. It needs the lock.
-func (m *Mirror) lostPledge() (head.Head, bool) {
-	pledged := m.pledged.Load()
-	if pledged == nil || m.branch.tip.IsZero() || pledged.Size() <= m.branch.size() {
-		return head.Head{}, false
+// NoteFormerPledge gives the head of the tree that Bind got without one, since its key is removed.
+// No branch begins there, but a backup's may grow to it, as the disk did that the backup replaces.
+func (m *Mirror) NoteFormerPledge(h head.Head) { m.formerPledge.Store(&h) }
+
+// lostPledge returns the pledged head and the disk's tip, if that is below it. It needs the lock.
+func (m *Mirror) lostPledge() (pledged, tip head.Head, lost bool) {
+	if signed := m.pledged.Load(); signed != nil {
+		pledged = *signed
+	} else if bound, former := m.unsigned.Load(), m.formerPledge.Load(); bound != nil && former != nil && former.Tree() == *bound {
+		pledged = *former
 	}
-	return *pledged, true
+	tip = m.storedBranch().tip
+	return pledged, tip, !tip.IsZero() && pledged.Size() > tip.Size()
 }
 
 // regainPledge moves the tip to the pledged head, if its lineage and some unverified hashes link the two. It needs the lock.
 func (m *Mirror) regainPledge(hashes patch) bool {
-	pledged, lost := m.lostPledge()
+	pledged, tip, lost := m.lostPledge()
 	if !lost {
 		return false
 	}
-	trial, from := newBranch(shelf{store: kv.NewMemory()}, newResident()), m.branch.size()
+	trial, from := newBranch(shelf{store: kv.NewMemory()}, newResident()), tip.Size()
 	trial.start(pledged, rootPatch(pledged.Tree()))
 	lineage, _ := decodeStoredRow(m.lineage) // The pledge of an earlier release has none.
 	if p, ok := lineage.patch(trial); ok {
@@ -96,8 +102,12 @@ func (m *Mirror) regainPledge(hashes patch) bool {
 	trial.openTail(hashes)
 	trial.absorb(hashes)
 	link, linked := trial.bridge(from, pledged.Tree())
-	if !linked || !m.moveTip(offer{pledged, link.patch()}, byProof) {
+	if !linked || link.From != tip.Tree() {
 		return false
+	}
+	restored := m.branch.tip.IsZero() && m.restoreUnpinned(tip.Tree())
+	if !m.moveTip(offer{pledged, link.patch()}, byProof) {
+		return restored
 	}
 	m.absorbLineage(m.lineage)
 	m.branch.openTail(hashes)

@@ -72,7 +72,8 @@ func (m *Mirror) load() {
 	// A new pin overrules even a tip that extends it, since a thief may have forked above it.
 	if pin := tip.Log().Pin; pin.N > 0 && m.set.hasFormerKey(tip) && (pinOf(tip) != m.stored.pin || !m.branch.contains(pin)) {
 		m.logger.Warn("the mirror's tip has a removed key, and the pin overrules it; starting again")
-		if m.stored.pin == "" && m.branch.contains(pin) {
+		_, isLinked := m.branch.rootAt(pin.N)
+		if mayBeOld := m.stored.pin == "" || m.stored.pin == pinOf(tip); mayBeOld && (!isLinked || m.branch.contains(pin)) {
 			m.unpinned = &unpinnedTip{offer{tip, p}, m.branch, m.began, m.gaps}
 		}
 		m.setAside(saved.Tail)
@@ -85,7 +86,8 @@ func (m *Mirror) load() {
 	m.warm()
 }
 
-// unpinnedTip is a tip whose store does not say under which pin it was taken, as none before format 5 does.
+// unpinnedTip is a tip whose store does not say under which pin it was taken, as none before format 5 does,
+// or lacks the link to that pin.
 type unpinnedTip struct {
 	offer
 	branch *branch
@@ -105,6 +107,14 @@ func (m *Mirror) restoreUnpinned(pledged head.Tree) bool {
 	m.unpinned, m.began, m.gaps = nil, stored.began, stored.gaps
 	m.loadFirsthand()
 	return true
+}
+
+// storedBranch is the branch, or else that of such a tip. It needs the lock.
+func (m *Mirror) storedBranch() *branch {
+	if m.branch.tip.IsZero() && m.unpinned != nil {
+		return m.unpinned.branch
+	}
+	return m.branch
 }
 
 func pinOf(tip head.Head) string { return tip.Log().Config().Pin }
