@@ -8,6 +8,11 @@
 
 **Fix.** A log that has only ever had one key has one form.
 
-**Cost.** With several keys, an old and a new mark may stand for one checkpoint. They still do not add up, or an honest log could be reported.
+With several keys, an old and a new mark may stand for one checkpoint, so they cannot simply add up. The counter reads an old mark's form from its own copy of the head, and stores it.
 
-**Test.** `TestMarksOfAnEarlierReleaseAddUpWithNewOnes` (budget).
+**What is left.** A counter that is not a home of the head has no copy. With up to five auditors, one of the three counters always is. With more, such a log can still get one more budget for a past hour, until the old marks lapse with the window.
+
+**Cost.** One verification for each old mark of a period that gets a new one.
+
+**Tests.** `TestMarksOfAnEarlierReleaseAddUpWithNewOnes` (budget), `TestMarksOfAnEarlierReleaseCountThoughTheLogHasTwoKeys` (sim), and an upgrade from a584703 on real processes.
+`TestMarksOfAnEarlierReleaseAddUpThoughTheLogHasTwoKeys` (budget) is expected to fail for what is left.

@@ -20,6 +20,9 @@ import (
 
 // Budget is one auditor's counts.
 type Budget struct {
+	// FormOf, unless nil, finds the form for a mark of an earlier release, or gives 0.
+	FormOf func(feed.Key) head.Form
+
 	disk kv.Store
 
 	mu sync.Mutex

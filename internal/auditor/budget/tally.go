@@ -47,18 +47,26 @@ const markKeySize = 1 + len(head.LogID{}) + 17 + feed.KeySize
 func (b *Budget) marked(log *head.Log, p Period, limit int) (keys []feed.Key) {
 	var heads []counted
 	var c census
+	var completed kv.Batch
 	prefix, hasOneKey := hourOfLog{log.ID(), p}.prefix(), len(log.Config().Keys) == 0
 	b.disk.Scan(prefix, kv.End(prefix), func(key, value []byte) bool {
 		if len(key) == markKeySize {
 			h := counted{key: feed.Key(key[len(prefix):])}
 			if !hasOneKey { // One key gives one form, whether a mark names it or not.
-				h.form = formIn(value)
+				if h.form = formIn(value); h.form == 0 && len(value) >= 8 && b.FormOf != nil {
+					if h.form = b.FormOf(h.key); h.form != 0 {
+						completed.Set(slices.Clone(key), slices.Concat(value[:8], kv.Uint(uint64(h.form))))
+					}
+				}
 			}
 			heads = append(heads, h)
 			c.change(h, 1)
 		}
 		return c.checkpoints < limit
 	})
+	if completed.Len() > 0 {
+		b.disk.Write(&completed)
+	}
 	for _, h := range heads {
 		if c.counts(h) {
 			keys = append(keys, h.key)

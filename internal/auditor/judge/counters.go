@@ -12,6 +12,7 @@ import (
 	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/shared/entry"
+	"keelstone.example/treepollen/internal/shared/feed"
 	"keelstone.example/treepollen/internal/shared/home"
 )
 
@@ -60,6 +61,16 @@ func (j *Judge) tallyAgain(h head.Head) {
 	if len(j.env.Directory.Get().Auditors()) == 1 {
 		j.mark(h, budget.Date(h, time.Time{}, time.Time{}, clock.Now()).Periods, clock.Now().Unix())
 	}
+}
+
+// formOfCopy is 0 unless this auditor is a home of the head.
+func (j *Judge) formOfCopy(key feed.Key) head.Form {
+	if e, held := j.Homes.Get(key); held {
+		if h, _, err := entry.Open(j.env.Directory.Get().Known(), e); err == nil && entry.HeadKey(h) == key {
+			return h.Form()
+		}
+	}
+	return 0
 }
 
 func (j *Judge) mark(h head.Head, periods []budget.Period, came int64) {

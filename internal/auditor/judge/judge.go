@@ -107,6 +107,7 @@ type docket struct {
 // New opens what env's store holds.
 func New(env host.Env) *Judge {
 	j := &Judge{env: env, budget: budget.New(env.Store), logs: map[head.LogID]*docket{}, unsought: clock.NewSignal()}
+	j.budget.FormOf = j.formOfCopy
 	j.refill.began = clock.Now().Unix()
 	j.doubted.seed = maphash.MakeSeed()
 	j.Homes = home.NewHolder(env)
