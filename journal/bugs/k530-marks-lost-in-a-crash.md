@@ -10,8 +10,16 @@
 
 **Rejected.** Holding the receipt until the marks are delivered adds a call to every batch, and still leaves a gap after the copy is kept.
 
-**Cost.** A start verifies those copies once more. They do not count for the hour of their arrival. Marks are still lost if the home loses its disk in that half second.
+**Cost.** A start verifies those copies once more. They do not count for the hour of their arrival.
 
 **Tests.** `TestHeadsCountThoughTheirHomesCrashRightAfterKeepingThem` (sim).
 
-An independent test on real processes lost the marks of a home whose disk went within half a second, and once of one that only stayed down. That is open: `TestHeadsCountThoughTheirHomesLoseTheirDisksRightAfterKeepingThem` (sim) is allowed to fail.
+## The home does not come back
+
+An independent test on real processes lost the marks of a home whose disk went within half a second, and once of one that only stayed down.
+
+**Fix.** The other homes hold back the marks of the copies that they got in the last minute, and send them when an auditor goes down or starts (`judge/unsent.go`). To send them always would triple the marks.
+
+**Cost.** Up to 16,384 marks in memory, about 1.5 MB, and one batch of them at such an event. They do not count for the hour of arrival either.
+
+**Tests.** `TestHeadsCountThoughTheirHomesLoseTheirDisksRightAfterKeepingThem`, `TestHeadsCountThoughTheirHomesStayDownRightAfterKeepingThem` (sim).

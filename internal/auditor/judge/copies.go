@@ -42,7 +42,11 @@ type doubt struct {
 // it has published what it could not judge.
 func (j *Judge) kept(h head.Head, bridged bool) {
 	j.tallyAgain(h)
-	switch verdict := j.Check(h.LogID(), h.Tree()); {
+	verdict := j.Check(h.LogID(), h.Tree())
+	if verdict != ledger.Conflicting {
+		j.keepSpareMarks(h)
+	}
+	switch {
 	case verdict == ledger.Conflicting, verdict == ledger.Unresolved && j.hasUnpairedRival(h):
 		p := now(h)
 		if e, held := j.copyOf(entry.HeadKey(h)); held { // On a new disk the copy can overtake the evidence, and must not date it anew.
@@ -96,6 +100,7 @@ func (j *Judge) doChores(ctx context.Context) {
 	for clock.AwaitBeat(ctx, chorePause) {
 		j.reportExcesses()
 		j.reopenRenewed(&working)
+		j.useSpareMarks()
 		j.sendMarks(ctx, &working)
 		j.mu.Lock()
 		resolved, due := j.resolved, 0

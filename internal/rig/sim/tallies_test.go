@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"keelstone.example/treepollen/head"
-	"keelstone.example/treepollen/internal/machine/knownbug"
+	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/rig/sim"
 	"keelstone.example/treepollen/internal/rig/simlog"
 	"keelstone.example/treepollen/internal/shared/api"
@@ -233,8 +233,52 @@ func TestHeadsCountThoughTheirHomesLoseTheirDisksRightAfterKeepingThem(t *testin
 			w.wipe(name)
 		}
 		w.allFound(2*time.Minute, heads)
-		if time.Sleep(2 * time.Minute); !slices.ContainsFunc(w.auditors, w.showsRate) { // The marks leave at a random moment.
-			knownbug.Allow(t, "K530", errors.New("all heads are kept, and no auditor shows their excess"))
+		w.everyAuditor(2*time.Minute, "shows the excess", w.showsRate)
+	})
+}
+
+func TestHeadsCountThoughTheirHomesStayDownRightAfterKeepingThem(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w, heads := justKeptAnExcess(t, 3)
+		homes := w.homesOf(heads[0])
+		w.Crash(homes[0])
+		w.Within(2*time.Minute, "the log is reported", func() bool { return w.logStatus(homes[2]).OverBudget })
+	})
+}
+
+func TestMarksOfAnEarlierReleaseCountThoughTheLogHasTwoKeys(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		log := taggingLog(simlog.StaticCT)
+		w := newWorld(t, 3, 3, directory.Timing{}, sim.Log{Log: log})
+		w.Amend(func(spec *directory.Spec) {
+			spec.Logs[0].Keys = []string{simlog.New(simlog.Config{Origin: log.Origin(), KeyOf: "example.com/second-key"}).Key()}
+		})
+		w.BootAll()
+		var heads []head.Head
+		for i := range time.Duration(defaultBudget + 10) {
+			heads = append(heads, w.Open(log.SignAt(log.Size(), time.Now().Add(-3*time.Hour).Truncate(time.Hour).Add((60+i)*time.Second)).Note))
 		}
+		w.handInAmongACrowd(heads[:len(heads)/2])
+		for _, name := range w.auditors {
+			w.Disk(name).WriteSync(&kv.Batch{})
+			w.Crash(name)
+		}
+		for _, name := range w.auditors {
+			var formless kv.Batch
+			w.Disk(name).Scan(kv.Key(kv.SpaceBudget), kv.End(kv.Key(kv.SpaceBudget)), func(key, value []byte) bool {
+				if len(value) == 16 {
+					formless.Set(slices.Clone(key), slices.Clone(value[:8]))
+				}
+				return true
+			})
+			if formless.Len() < len(heads)/2 {
+				t.Fatalf("%s has %d marks", name, formless.Len())
+			}
+			w.Disk(name).WriteSync(&formless)
+		}
+		w.BootAll()
+		w.handInAmongACrowd(heads[len(heads)/2:])
+		w.everyAuditor(time.Minute, "shows the excess", w.showsRate)
+		w.wantRate(api.RateProven)
 	})
 }
