@@ -193,7 +193,7 @@ func (r *Relay) Backlog(heads int) { r.custody.Backlog(heads) }
 // Pollen implements intake.Backend. A removed relay proves no head, since its list of forks would pass for an all-clear.
 func (r *Relay) Pollen() *intake.Pollen {
 	pollen := r.pollen.Pollen()
-	if pollen != nil && r.public.Feed.IsRemoved() {
+	if pollen != nil && r.public.Feed.WhyRemoved() != "" {
 		return &intake.Pollen{Forked: pollen.Forked}
 	}
 	return pollen

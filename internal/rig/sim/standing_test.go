@@ -18,7 +18,6 @@ import (
 	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/rig/sim"
 	"keelstone.example/treepollen/internal/rig/simlog"
-	"keelstone.example/treepollen/internal/shared/api"
 	"keelstone.example/treepollen/internal/shared/directory"
 )
 
@@ -78,8 +77,8 @@ func TestARemovedNodeIsNotReady(t *testing.T) {
 				}
 			}
 		}
-		if pollen := w.Request(removed[0], http.MethodGet, api.PollenPath, nil).Body.String(); strings.Contains(pollen, "— ") {
-			t.Errorf("the removed relay gives the pollen %s", pollen)
+		if size := w.pollenOfFirstLog(removed[0]).Size(); size > 0 {
+			t.Errorf("the removed relay gives pollen of size %d", size)
 		}
 	})
 }

@@ -122,8 +122,10 @@ type Feed struct {
 	// troubleChanged is when a report last named other auditors than the one before.
 	troubleChanged time.Time
 	unreached      string
-	missed         missedEdition
-	warned         time.Time
+	// turnedAway is read without mu, for each request with pollen.
+	turnedAway atomic.Bool
+	missed     missedEdition
+	warned     time.Time
 }
 
 // New opens the node's feed and serves it to peers.

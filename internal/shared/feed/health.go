@@ -56,15 +56,29 @@ func (f *Feed) IsRemoved() bool {
 	return !listed || !node.HasKey(f.env.Key.Public())
 }
 
-// WhyPartial says why this node cannot hear of what most others have, if that is so.
-func (f *Feed) WhyPartial() string {
+const (
+	turnedAwayProblem = "peers turn this node away: a newer directory may have removed it, or its key"
+	aloneProblem      = "this node reaches no peer, and none has called it"
+)
+
+// WhyRemoved is empty unless this node is removed, or may be: one that was out of reach at its removal never gets that edition.
+func (f *Feed) WhyRemoved() string {
 	switch {
 	case f.IsRemoved():
 		return RemovedProblem
-	case f.ready.outnumbered.Load():
-		return outnumberedProblem
+	case f.turnedAway.Load():
+		return turnedAwayProblem
 	}
 	return ""
+}
+
+// WhyPartial says why this node cannot hear of what most others have, if that is so.
+func (f *Feed) WhyPartial() string {
+	cause := f.WhyRemoved()
+	if cause == "" && f.ready.outnumbered.Load() {
+		return outnumberedProblem
+	}
+	return cause
 }
 
 // Problem says why this node cannot do its job, or cannot catch up. It is empty if all is well.
@@ -103,6 +117,7 @@ func (f *Feed) checkReach(ctx context.Context) {
 		f.mu.Lock()
 		if suspicion != "" && problem != "" && clock.Now().Sub(f.lastCalled) >= uncalledLimit {
 			f.unreached = problem
+			f.turnedAway.Store(problem == turnedAwayProblem || f.turnedAway.Load() && problem == aloneProblem)
 		}
 		f.mu.Unlock()
 		suspicion = problem
@@ -127,11 +142,11 @@ func (f *Feed) askForCall(ctx context.Context) (problem string) {
 			node, _ := d.Node(f.env.Self)
 			problem = "peers cannot reach this node at " + node.Addr
 		case errors.Is(err, peer.ErrTurnedAway) && problem == "":
-			problem = "peers turn this node away: a newer directory may have removed it, or its key"
+			problem = turnedAwayProblem
 		}
 	}
 	if problem == "" && f.ready.isDone() && len(f.inTouch()) == 0 {
-		return "this node reaches no peer, and none has called it"
+		return aloneProblem
 	}
 	return problem
 }

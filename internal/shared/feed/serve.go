@@ -197,6 +197,7 @@ func (f *Feed) noteCall() {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.lastCalled, f.unreached = clock.Now(), ""
+	f.turnedAway.Store(false)
 }
 
 func blockBytes(blocks [][]byte) (size int) {

@@ -10,7 +10,6 @@ import (
 
 	"keelstone.example/treepollen/internal/shared/api"
 	"keelstone.example/treepollen/internal/shared/directory"
-	"keelstone.example/treepollen/internal/shared/feed"
 )
 
 const evidenceAtOnce = 4
@@ -43,8 +42,8 @@ func (l *Ledger) Routes(ready func() bool, status func() api.Status) *http.Serve
 func (l *Ledger) WhenReady(ready func() bool, serve http.HandlerFunc) http.HandlerFunc {
 	serve = whenCaughtUp(ready, serve)
 	return func(w http.ResponseWriter, r *http.Request) {
-		if l.Feed.IsRemoved() {
-			WriteError(w, http.StatusServiceUnavailable, feed.RemovedProblem)
+		if cause := l.Feed.WhyRemoved(); cause != "" {
+			WriteError(w, http.StatusServiceUnavailable, cause)
 			return
 		}
 		serve(w, r)
@@ -100,8 +99,8 @@ func (l *Ledger) serveDirectory(w http.ResponseWriter, r *http.Request) {
 	d := l.env.Directory.Get()
 	w.Header().Set("Access-Control-Allow-Origin", "*")
 	if !d.IsNewsTo(r.URL.Query()) {
-		if l.Feed.IsRemoved() { // It cannot know that there is no later one.
-			WriteError(w, http.StatusServiceUnavailable, feed.RemovedProblem)
+		if cause := l.Feed.WhyRemoved(); cause != "" { // It cannot know that there is no later one.
+			WriteError(w, http.StatusServiceUnavailable, cause)
 		} else {
 			w.WriteHeader(http.StatusNoContent)
 		}
