@@ -255,8 +255,9 @@ func TestMarksOfAnEarlierReleaseCountThoughTheLogHasTwoKeys(t *testing.T) {
 		})
 		w.BootAll()
 		var heads []head.Head
-		for i := range time.Duration(defaultBudget + 10) {
-			heads = append(heads, w.Open(log.SignAt(log.Size(), time.Now().Add(-3*time.Hour).Truncate(time.Hour).Add((60+i)*time.Second)).Note))
+		hour := time.Now().Add(-3 * time.Hour).Truncate(time.Hour)
+		for i := range defaultBudget + 10 {
+			heads = append(heads, w.Open(log.SignAt(log.Size(), hour.Add(time.Duration(60+i)*time.Second)).Note))
 		}
 		w.handInAmongACrowd(heads[:len(heads)/2])
 		for _, name := range w.auditors {

@@ -100,7 +100,9 @@ func (l *Ledger) askForDates(ctx context.Context, since int64) (answered bool) {
 		var byAuditors, byRelays int
 		var asking sync.WaitGroup
 		asking.Go(func() { byAuditors = l.takeDates(ctx, auditors, 0, some) })
-		asking.Go(func() { byRelays = l.takeDates(ctx, relays, max(l.env.Directory.Get().Sizing().F, len(relays)/3), some) })
+		asking.Go(func() {
+			byRelays = l.takeDates(ctx, relays, max(l.env.Directory.Get().Sizing().F, len(relays)/3), some)
+		})
 		must.Wait(&asking)
 		if byAuditors == 0 && len(auditors) > 0 || 2*byRelays < len(relays) {
 			return false
