@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"strconv"
 
 	"keelstone.example/treepollen/head"
@@ -22,14 +23,23 @@ var (
 	// signOfAHead matches once in each checkpoint, CT head and Sigsum answer, and in a text in UTF-16.
 	signOfAHead = regexp.MustCompile(`\n[ \t\r]*\n— |"tree_head_signature|\nsignature=|(?:\x00[^\x00]){16}`)
 	// spelledTree matches a checkpoint's size and root, also in a quotation, or the root of a CT head or of a Sigsum head.
-	spelledTree = regexp.MustCompile(`[\r\n][ \t>#|]*0*(\d+)[ \t]*[\r\n][\s>#|]*([A-Za-z0-9+/]{43}=)|(?i:sha256_root_hash)"\s*:\s*"([A-Za-z0-9+/]{43}=)|root_hash=([[:xdigit:]]{64})[\s>#|]*signature=`)
-	jsonEscape  = regexp.MustCompile(`\\+(?:[nrt/"]|u00[[:xdigit:]]{2})`)
-	base64Word  = regexp.MustCompile(`[A-Za-z0-9+/]{16,}`)
-	base64Line  = regexp.MustCompile(`[A-Za-z0-9+/]{60,}[ \t\r]*\n[ \t]*`)
+	spelledTree = regexp.MustCompile(`[\r\n][ \t>#|]*0*(\d+)[ \t]*[\r\n][\s>#|]*([A-Za-z0-9+/]{43}=)|(?i:sha256_root_hash)"\s*:\s*"([A-Za-z0-9+/]{43}=)|root_hash=([[:xdigit:]]{64})(?s:.){0,200}?signature=`)
+	// These match the lines of a checkpoint, whatever a program has put around each.
+	anySignature = regexp.MustCompile(`(?:—|\\u2014) \S+ [A-Za-z0-9+/]+`)
+	anyTree      = regexp.MustCompile(`0*(\d+)[ \t]*[\r\n]+[^\r\n]*?([A-Za-z0-9+/]{43}=)`)
+	anyRoot      = regexp.MustCompile(`[^A-Za-z0-9+/]()([A-Za-z0-9+/]{43}=)`)
+
+	jsonEscape = regexp.MustCompile(`\\+(?:[nrt/"]|u00[[:xdigit:]]{2})`)
+	base64Word = regexp.MustCompile(`[A-Za-z0-9+/]{16,}`)
+	base64Line = regexp.MustCompile(`[A-Za-z0-9+/]{60,}[ \t\r]*\n[ \t]*`)
 )
 
-// shortestEncodedHead is less than any signed checkpoint takes in base64.
-const shortestEncodedHead = 128
+const (
+	// shortestEncodedHead is less than any signed checkpoint takes in base64.
+	shortestEncodedHead = 128
+	// shortestWrappedLine is less than programs wrap base64 at, and more than the words of a prefix take.
+	shortestWrappedLine = 48
+)
 
 func signsIn(data []byte) int { return len(signOfAHead.FindAllIndex(data, -1)) }
 
@@ -42,11 +52,24 @@ type mention struct {
 // mentionsIn looks through JSON's escapes, UTF-16 and base64.
 func mentionsIn(data []byte) []mention {
 	text := jsonEscape.ReplaceAllFunc(bytes.ReplaceAll(data, []byte{0}, nil), unescape)
-	found := plainMentions(text)
+	found := append(plainMentions(text), wrappedMentions(text)...)
 	for _, word := range base64Word.FindAll(base64Line.ReplaceAllFunc(text, unwrapLine), -1) {
 		if len(word) >= shortestEncodedHead {
 			decoded, _ := base64.RawStdEncoding.AppendDecode(nil, word) // Its end may be cut.
 			found = append(found, mentionsIn(decoded)...)
+		}
+	}
+	return found
+}
+
+// wrappedMentions reads all long words as one run of base64, which may start anywhere.
+func wrappedMentions(text []byte) (found []mention) {
+	isShort := func(word []byte) bool { return len(word) < shortestWrappedLine }
+	run := bytes.Join(slices.DeleteFunc(base64Word.FindAll(text, -1), isShort), nil)
+	for start := range min(4, len(run)) {
+		decoded, _ := base64.RawStdEncoding.AppendDecode(nil, run[start:]) // Its end may be cut.
+		if bytes.Contains(decoded, []byte("\n— ")) || bytes.Contains(decoded, []byte("root_hash")) {
+			found = append(found, plainMentions(decoded)...)
 		}
 	}
 	return found
@@ -74,6 +97,24 @@ func plainMentions(text []byte) (found []mention) {
 		root, _ := base64.StdEncoding.DecodeString(string(match[2]) + string(match[3]))
 		root, _ = hex.AppendDecode(root, match[4])
 		found = append(found, mention{string(match[1]), head.Hash(root)})
+	}
+	return append(found, signedMentions(text)...)
+}
+
+// signedMentions gives the last tree before each signature, or else the last root. Those further up may be a proof's.
+func signedMentions(text []byte) (found []mention) {
+	start := 0
+	for _, signature := range anySignature.FindAllIndex(text, -1) {
+		before := text[start:signature[0]]
+		matches := anyTree.FindAllSubmatch(before, -1)
+		if matches == nil {
+			matches = anyRoot.FindAllSubmatch(before, -1)
+		}
+		if start = signature[1]; matches != nil {
+			last := matches[len(matches)-1]
+			root, _ := base64.StdEncoding.DecodeString(string(last[2])) // It has matched.
+			found = append(found, mention{string(last[1]), head.Hash(root)})
+		}
 	}
 	return found
 }

@@ -1,8 +1,10 @@
 package clients
 
 import (
-	"errors"
+	"encoding/base64"
+	"fmt"
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -10,7 +12,6 @@ import (
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/head/headfile"
 	"keelstone.example/treepollen/head/headtest"
-	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/rig/simlog"
 )
@@ -87,17 +88,46 @@ func TestJavaScriptReadsACheckpointBehindAnUnpaddedSignature(t *testing.T) {
 	})
 }
 
-func TestInJavaScriptAHeadBehindAnyPrefixIsNotLostInSilence(t *testing.T) {
-	file := string(signer.Sign(history.Tree(5))) + "// " + strings.ReplaceAll(string(signer.Sign(history.Tree(6))), "\n", "\n// ")
+func TestAHeadBehindAnyPrefixIsNotLostInSilence(t *testing.T) {
+	sigsum := simlog.New(simlog.Config{Origin: "sigsum.example", API: simlog.Sigsum, Size: 42})
+	configs := []head.LogConfig{signer.Config(), {Origin: sigsum.Origin(), Key: sigsum.Key(), API: head.APISigsum}}
+	logs, good := must.Get(head.NewLogs(configs)), string(signer.Sign(history.Tree(5)))
+	var cases, roots []string
+	hide := func(h head.Head, text string, layouts ...string) {
+		for _, layout := range layouts {
+			file := good
+			for line := range strings.Lines(text) {
+				file += fmt.Sprintf(layout, strings.TrimSuffix(line, "\n")) + "\n"
+			}
+			cases, roots = append(cases, file), append(roots, h.Root().String())
+		}
+	}
+	prefixes := []string{"// %s", "2027-01-09T22:21:59Z updater[41]: %s", "head.txt:%s"}
+	later, sameRoot := signer.Head(history.Tree(6)), signer.Head(head.Tree{N: 6, Hash: history.Tree(5).Hash})
+	hide(later, string(later.Bytes()), append(prefixes, "//%s", "+%s", `{"log": "%s", "stream": "stdout"}`, "<p>%s</p>")...)
+	hide(later, headtest.Files(later)["tlog-proof"], prefixes...)
+	hide(sameRoot, string(sameRoot.Bytes()), prefixes...)
+	for _, columns := range []string{"64", "70", "75"} {
+		hide(later, regexp.MustCompile(".{1,"+columns+"}").ReplaceAllString(base64.StdEncoding.EncodeToString(later.Bytes()), "$0\n"), append(prefixes, "%s", "> %s")...)
+	}
+	detached := must.Get(logs.Open(sigsum.Head().Note))
+	hide(detached, headtest.Files(detached)["Sigsum proof"], prefixes...)
+
+	check := func(t *testing.T, i, heads int, failure string) {
+		if heads != 1 || !strings.Contains(failure, roots[i]) {
+			t.Errorf("%q gives %d heads, and the error %q", cases[i][len(good):], heads, failure)
+		}
+	}
+	for i, file := range cases {
+		heads, err := headfile.Open(logs, []byte(file))
+		check(t, i, len(heads), fmt.Sprint(err))
+	}
 	inEachEngine(t, func(t *testing.T, js engine) {
-		got := call[[]struct {
+		for i, got := range call[[]struct {
 			Heads []string
 			Error string
-		}](t, js, "files", map[string]any{"logs": []head.LogConfig{signer.Config()}, "cases": []string{file}})[0]
-		var symptom error
-		if got.Error == "" && len(got.Heads) == 1 {
-			symptom = errors.New("the second head is passed over, with no error")
+		}](t, js, "files", map[string]any{"logs": configs, "cases": cases}) {
+			check(t, i, len(got.Heads), got.Error)
 		}
-		knownbug.Expect(t, "K734", symptom)
 	})
 }
