@@ -5,6 +5,7 @@
 
 import { bigEndian, concat, equal, fromBase64, sha256, toBigInt, toHex, utf8 } from "./bytes.js";
 import { mldsa44 } from "./mldsa.js";
+import { SHA224, verifyECDSA224, verifyRSA224 } from "./sha224.js";
 
 export const ED25519 = 1, ECDSA = 2, COSIGNATURE = 4, RFC6962 = 5, ML_DSA = 6;
 const NAMED = 255, RSA_NAME = utf8("PKIX-RSA-PKCS#1v1.5");
@@ -24,7 +25,7 @@ const ED25519_SPKI = "302a300506032b6570032100", RSA_ALGORITHM = fromBase64("MA0
 // Any text may stand around the block, and headers within it.
 const PEM_BLOCK = /-----BEGIN (?:RSA )?PUBLIC KEY-----[ \t\r]*(?:\n[^\n:]*:[^\n]*)*([^-]*)-----END /;
 
-const importKey = (format, bytes, algorithm) => crypto.subtle.importKey(format, bytes, algorithm, false, ["verify"]);
+const importKey = (format, bytes, algorithm) => crypto.subtle.importKey(format, bytes, algorithm, true, ["verify"]);
 
 const verifyPlain = async (key, message, signature) => ((await crypto.subtle.verify(key.algorithm, key, signature, message)) ? signature : null);
 
@@ -35,7 +36,11 @@ export async function ed25519(bytes) {
 
 async function rsaScheme(der) {
   const keyFor = (hash) => importKey("spki", der, { name: "RSASSA-PKCS1-v1_5", hash }), usual = await keyFor("SHA-256");
-  return { tlsAlgorithm: 1, verify: async (message, signature, hash) => verifyPlain(hash ? await keyFor(hash) : usual, message, signature) };
+  async function verify(message, signature, hash) {
+    if (hash === SHA224) return (await verifyRSA224(usual, message, signature)) ? signature : null;
+    return verifyPlain(hash ? await keyFor(hash) : usual, message, signature);
+  }
+  return { tlsAlgorithm: 1, verify };
 }
 
 const byteLength = (number) => Math.ceil(number.toString(16).length / 2);
@@ -63,8 +68,8 @@ function ecdsaScheme(key, order) {
   async function verify(message, der, hash = "SHA-256") {
     const [r, s] = decodeDER(der);
     if (r >= order || s >= order || !equal(encodeDER(r, s), der)) return null;
-    const pair = concat(bigEndian(r, byteLength(order)), bigEndian(s, byteLength(order)));
-    if (!(await crypto.subtle.verify({ name: "ECDSA", hash }, key, pair, message))) return null;
+    const verifyPair = (key, s, hash) => crypto.subtle.verify({ name: "ECDSA", hash }, key, concat(...[r, s].map((n) => bigEndian(n, byteLength(order)))), message);
+    if (!(await (hash === SHA224 ? verifyECDSA224(key, order, message, s, verifyPair) : verifyPair(key, s, hash)))) return null;
     return encodeDER(r, order - s < s ? order - s : s);
   }
   return { tlsAlgorithm: TLS_ECDSA, verify, ownHash: CURVE_HASHES[key.algorithm.namedCurve] };

@@ -3,13 +3,14 @@
 
 import { bigEndian, concat, equal, fromBase64, sha256, toBase64, toBigInt, toHex, utf8 } from "./bytes.js";
 import { COSIGNATURE, ED25519, ML_DSA, RFC6962, newKey, parseLogKey } from "./keys.js";
+import { SHA224 } from "./sha224.js";
 
 const EMPTY_ROOT = "47DEQpj8HBSa+/TImW+5JCeuQeRkm5NMpJWZG3hSuFU=";
 const MAX_SIGNATURES = 4, MAX_PROOF = 128, SIGNATURE_BYTES = 64 << 10, MAX_HELD = 16 << 20;
 // An outsized head is taken only within evidence.
 const ORDINARY = { bits: 62n, bytes: 64 << 10 }, OUTSIZED = { bits: 64n, bytes: 1 << 20 };
-// MD5 and SHA-1 would let a stranger move a signature to another head. WebCrypto has no SHA-224.
-const TLS_SHA256 = 4, CT_HASHES = { [TLS_SHA256]: "SHA-256", 5: "SHA-384", 6: "SHA-512" };
+// MD5 and SHA-1 would let a stranger move a signature to another head.
+const TLS_SHA256 = 4, CT_HASHES = { 3: SHA224, [TLS_SHA256]: "SHA-256", 5: "SHA-384", 6: "SHA-512" };
 const NOT_TEXT = /[\0-\t\v-\x1f\p{Cs}]/u;
 
 function hashOf(text) {

@@ -11,7 +11,6 @@ import (
 	"encoding/base64"
 	"encoding/binary"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -22,7 +21,6 @@ import (
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/head/headtest"
 	"keelstone.example/treepollen/internal/command/nodedir"
-	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/rig/simlog"
 )
@@ -40,7 +38,7 @@ func TestBothClientsTakeIrregularHeadsAlike(t *testing.T) {
 		config := head.LogConfig{Origin: fmt.Sprint("ct.example/", algorithm), Key: base64.StdEncoding.EncodeToString(must.Get(x509.MarshalPKIXPublicKey(key.Public())))}
 		log := must.Get(head.NewLogs([]head.LogConfig{config}))
 		configs = append(configs, config)
-		for _, hash := range []byte{5, 6} {
+		for _, hash := range []byte{3, 5, 6} {
 			sth := head.STH{TreeSize: 5, Root: tree.Hash[:], Signature: []byte{0, algorithm}, LogID: log.All()[0].CTLogIDs()[0][:]}
 			cases = append(cases, string(must.Get(log.OpenSTH(headtest.WithHash(sth, key, hash))).Bytes()))
 		}
@@ -128,27 +126,33 @@ func TestInJavaScriptBytesAfterACTHeadsSignatureHideNoHead(t *testing.T) {
 }
 
 func TestJavaScriptVerifiesEvidenceWhoseHeadHasSHA224(t *testing.T) {
-	const sha224, ecdsaAlgorithm = 3, 3
-	key := must.Get(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))
-	configs := []head.LogConfig{{Origin: "ct.example", Key: base64.StdEncoding.EncodeToString(must.Get(x509.MarshalPKIXPublicKey(key.Public())))}}
-	log := must.Get(head.NewLogs(configs)).All()[0]
-	piece := func(hash byte) string {
-		side := func(root byte) head.Head {
-			sth := head.STH{TreeSize: 5, Root: bytes.Repeat([]byte{root}, 32), Signature: []byte{0, ecdsaAlgorithm}}
-			return must.Get(log.OpenSTH(must.Get(json.Marshal(headtest.WithHash(sth, key, hash)))))
+	const sha224, rsaAlgorithm, ecdsaAlgorithm = 3, 1, 3
+	algorithms := map[crypto.Signer]byte{must.Get(rsa.GenerateKey(rand.Reader, 2048)): rsaAlgorithm}
+	for _, curve := range []elliptic.Curve{elliptic.P256(), elliptic.P384(), elliptic.P521()} {
+		algorithms[must.Get(ecdsa.GenerateKey(curve, rand.Reader))] = ecdsaAlgorithm
+	}
+	var configs []head.LogConfig
+	var pieces []string // every other one has a root that was not signed
+	root := func(n byte) head.Hash { return head.Hash{n} }
+	for key, algorithm := range algorithms {
+		config := head.LogConfig{Origin: fmt.Sprint("ct.example/", len(configs)), Key: base64.StdEncoding.EncodeToString(must.Get(x509.MarshalPKIXPublicKey(key.Public())))}
+		configs = append(configs, config)
+		log := must.Get(head.NewLogs([]head.LogConfig{config})).All()[0]
+		side := func(root head.Hash) head.Head {
+			sth := head.STH{TreeSize: 5, Root: root[:], Signature: []byte{0, algorithm}}
+			return must.Get(log.OpenSTH(must.Get(json.Marshal(headtest.WithHash(sth, key, sha224)))))
 		}
-		_, e := evidence.Judge(side(1), side(2), evidence.Link{})
-		return string(must.Get(e.MarshalJSON()))
+		for n := range byte(8) {
+			_, e := evidence.Judge(side(root(n)), side(root(n+1)), evidence.Link{})
+			piece := string(must.Get(e.MarshalJSON()))
+			pieces = append(pieces, piece, strings.ReplaceAll(piece, root(n).String(), root(n+2).String()))
+		}
 	}
 	inEachEngine(t, func(t *testing.T, js engine) {
-		got := call[[]string](t, js, "evidence", map[string]any{"logs": configs, "cases": []string{piece(sha224 + 1), piece(sha224)}})
-		if got[0] == "" {
-			t.Fatal("a piece with SHA-256 is refused")
+		for i, got := range call[[]string](t, js, "evidence", map[string]any{"logs": configs, "cases": pieces}) {
+			if (got != "") != (i%2 == 0) {
+				t.Errorf("%s gives %q", pieces[i], got)
+			}
 		}
-		var symptom error
-		if got[1] == "" {
-			symptom = errors.New("the piece is refused, so a log with only such pieces raises no warning")
-		}
-		knownbug.Expect(t, "B10", symptom)
 	})
 }
