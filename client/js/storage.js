@@ -6,10 +6,14 @@ import { orNull, sleep } from "./round.js";
 const ITEM = "treepollen", MAX_TIMER = 2 ** 31 - 1;
 
 // All clients take turns, also those of another copy of this module: two storage objects may be one storage.
-const QUEUE = Symbol.for("treepollen.queue");
+// A write that is overdue may still land, over whatever was written since. So it keeps the lock from other tabs,
+// and until it ends, run is told that it may not write.
+const QUEUE = Symbol.for("treepollen.queue"), OVERDUE = Symbol.for("treepollen.overdue");
 export function inTurn(run) {
   const locks = globalThis.navigator?.locks;
-  return (globalThis[QUEUE] = orNull(globalThis[QUEUE] ?? Promise.resolve()).then(() => (locks ? locks.request(ITEM, run) : run())));
+  const locked = (resolve, reject) => locks.request(ITEM, () => run(true).then(resolve, reject).then(() => globalThis[OVERDUE])).catch(reject);
+  const turn = () => (locks && !globalThis[OVERDUE] ? new Promise(locked) : run(!globalThis[OVERDUE]));
+  return (globalThis[QUEUE] = orNull(globalThis[QUEUE] ?? Promise.resolve()).then(turn));
 }
 
 // A tab caches localStorage, and may get its turn before it has the last turn's write. Locks have no such lag,
@@ -40,32 +44,43 @@ function isInLocalStorage(value) {
 export class Store {
   #storage;
   #limit;
+  #mayBeShared;
   #hasTabs;
 
-  /** Without a storage, it keeps the state in memory. A read may take limit milliseconds. */
+  /** Without a storage, it keeps the state in memory. A read or a write may take limit milliseconds. */
   constructor(storage, limit) {
     let kept = null;
     this.#storage = storage ?? { getItem: () => kept, setItem: (_, value) => (kept = value) };
     this.#limit = Math.min(limit, MAX_TIMER);
+    this.#mayBeShared = Boolean(storage);
     this.#hasTabs = Boolean(storage && globalThis.document && navigator.locks);
   }
 
-  // A read that is given up changes nothing. A write cannot be given up: it might land later, over another client's heads.
-  async read() {
+  async #inTime(work) {
     let timer;
     const tooLate = new Promise((_, reject) => (timer = setTimeout(reject, this.#limit, new DOMException("the storage took too long", "TimeoutError"))));
-    try {
+    return work(tooLate).finally(() => clearTimeout(timer));
+  }
+
+  read() {
+    return this.#inTime(async (tooLate) => {
       for (; ; await sleep(REREAD_MS)) {
         const value = await Promise.race([tooLate, this.#storage.getItem(ITEM)]);
         if (!this.#hasTabs || !(await wasReplacedElsewhere(value))) return value;
       }
-    } finally {
-      clearTimeout(timer);
-    }
+    });
   }
 
-  async replace(old, value) {
-    await this.#storage.setItem(ITEM, value);
-    if (this.#hasTabs && isInLocalStorage(value)) await markReplaced(old);
+  async replace(old, value, mayWrite) {
+    if (!mayWrite && this.#mayBeShared) throw new Error("an earlier write to a client's storage has not ended");
+    const write = (async () => {
+      await this.#storage.setItem(ITEM, value);
+      if (this.#hasTabs && isInLocalStorage(value)) await markReplaced(old);
+    })();
+    const giveUp = (error) => {
+      globalThis[OVERDUE] = orNull(write).then(() => delete globalThis[OVERDUE]);
+      throw error;
+    };
+    await this.#inTime((tooLate) => Promise.race([write, tooLate.catch(giveUp)]));
   }
 }

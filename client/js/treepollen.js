@@ -340,7 +340,7 @@ export class Client {
   // Each change reads the storage afresh, under a lock, since other tabs may share it. A change
   // holds in memory even if the storage fails, and a storage that cannot be read is not written.
   #update(change, onUnsaved = (error) => Promise.reject(error)) {
-    const run = async () => {
+    const run = async (mayWrite) => {
       let saved, state, unread;
       try {
         state = parseState((saved = await this.#store.read()));
@@ -352,7 +352,7 @@ export class Client {
       [this.#last, this.#unsaved] = [JSON.stringify(state), true];
       try {
         if (unread) throw unread.error;
-        if (this.#last !== saved) await this.#store.replace(saved, this.#last);
+        if (this.#last !== saved) await this.#store.replace(saved, this.#last, mayWrite);
         this.#unsaved = false;
       } catch (error) {
         await onUnsaved(error);

@@ -2,13 +2,12 @@ package clients
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
+	"slices"
 	"testing"
 
 	"keelstone.example/treepollen/head/headtest"
 	"keelstone.example/treepollen/internal/command/nodedir"
-	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/shared/api"
 )
@@ -40,12 +39,23 @@ func besideAStuckStorage(t *testing.T, call string) string {
 }
 
 func TestInJavaScriptAStuckStorageHoldsUpNoOtherClient(t *testing.T) {
-	if got := besideAStuckStorage(t, "getItem"); got != "true" {
-		t.Errorf("beside a stuck read, the client with a storage of its own gives %q", got)
+	for _, call := range []string{"getItem", "setItem"} {
+		if got := besideAStuckStorage(t, call); got != "true" {
+			t.Errorf("beside a stuck %s, the client with a storage of its own gives %q", call, got)
+		}
 	}
-	var symptom error
-	if besideAStuckStorage(t, "setItem") != "true" {
-		symptom = errors.New("beside a stuck write, the client with a storage of its own never returns")
+}
+
+func TestInJavaScriptALateWriteOverwritesNoHeadThatWasSaved(t *testing.T) {
+	options := scriptedEdition(t, nodedir.NewKey(), 1, signer.Config(), nil)
+	var notes []string
+	for size := range int64(3) {
+		notes = append(notes, string(signer.Sign(history.Tree(5+size))))
 	}
-	knownbug.Expect(t, "K574", symptom)
+	inEachEngine(t, func(t *testing.T, js engine) {
+		got := call[[]string](t, js, "aroundALateWrite", map[string]any{"options": options, "notes": notes})
+		if want := []string{"the storage took too long", "an earlier write to a client's storage has not ended", "saved", "3 heads"}; !slices.Equal(got, want) {
+			t.Errorf("got %q", got)
+		}
+	})
 }

@@ -179,3 +179,15 @@ export async function addInTab({ options, notes, storage }) {
 }
 
 export const heldLocks = async () => (await navigator.locks.query()).held.length;
+
+export async function aroundALateWrite({ options, notes }) {
+  let kept, land;
+  const storage = { getItem: () => kept, setItem: (_, value) => (kept = value) };
+  const late = { ...storage, setItem: (_, value) => new Promise((resolve) => (land = () => resolve((kept = value)))) };
+  const add = (client, note) => client.add(note).then(() => "saved", ({ message }) => message), other = new Client({ ...options, storage });
+  await other.refresh();
+  const results = [await add(new Client({ ...options, storage: late, timeout: 10 }), notes[0]), await add(other, notes[1])];
+  land();
+  await new Promise((resolve) => setTimeout(resolve));
+  return [...results, await add(other, notes[2]), `${JSON.parse(kept).heads.length} heads`];
+}
