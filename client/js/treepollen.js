@@ -3,6 +3,7 @@
 
 import { keeperKey, openDirectory, queryForNewer, supersedes } from "./directory.js";
 import { openFile } from "./files.js";
+import { viewOf } from "./networks.js";
 import { Round, isSideOf, keysOf, orNull, rotated, saysTheSame, textOf, treeName } from "./round.js";
 import { Store, inTurn } from "./storage.js";
 import { asHeld, joined, openToHold } from "./unchecked.js";
@@ -43,6 +44,7 @@ function merge(state, more) {
     if (twin) twin.checkpoint = joined(twin.checkpoint, held.checkpoint);
     else state.heads.push(held);
     if (twin) twin.told = held.told;
+    if (twin?.foreignTo) twin.foreignTo = twin.foreignTo.filter((key) => held.foreignTo?.includes(key));
   }
   state.heads.sort((a, b) => (a.checkpoint < b.checkpoint ? -1 : 1));
   Object.assign(state, { logs: union(state.logs, more.logs), public: union(state.public, more.public) });
@@ -165,7 +167,11 @@ export class Client {
 
   async #hold(head) {
     let unsaved;
-    const hold = (state) => (merge(state, { heads: [{ checkpoint: asHeld(head), rounds: 0 }], logs: [head.origin], forks: [] }), state);
+    const hold = (state, otherKeys) => {
+      const foreignTo = otherKeys.length > 0 ? otherKeys : undefined;
+      merge(state, { heads: [{ checkpoint: asHeld(head), rounds: 0, foreignTo }], logs: [head.origin], forks: [] });
+      return state;
+    };
     const state = await this.#update(hold, (error) => (unsaved = error));
     const forks = await verifiedForks((await this.#network()).logs, state.forks.filter(({ origin }) => origin === head.origin));
     const against = forks.filter(({ own }) => own && hasTree(own, head));
@@ -202,7 +208,7 @@ export class Client {
     for (const held of began.heads) {
       const head = await orNull(network.logs.openHeld(held.checkpoint));
       if (head) round.outcomes.push({ head, rounds: held.rounds, status: "retry", cause: "not-taken", overBudget: false });
-      else unlisted.push(held.checkpoint); // It waits for its key.
+      else if (!held.foreignTo?.includes(this.#options.keeper)) unlisted.push(held.checkpoint); // It waits for its key.
     }
     if (!(await round.handIn(relays, Boolean(unsaved), MAX_TIMEOUTS * this.#options.timeout))) {
       // Relays that have left the network may still run, and serve their last directory.
@@ -341,18 +347,19 @@ export class Client {
   // holds in memory even if the storage fails, and a storage that cannot be read is not written.
   #update(change, onUnsaved = (error) => Promise.reject(error)) {
     const run = async (mayWrite) => {
-      let saved, state, unread;
+      let saved, state, otherKeys, toStore, unread;
       try {
-        state = parseState((saved = await this.#store.read()));
+        ({ state, otherKeys, toStore } = await viewOf(parseState((saved = await this.#store.read())), this.#options.keeper, (part) => this.#directory(part)));
         if (this.#unsaved) merge(state, parseState(this.#last));
       } catch (error) {
-        [state, unread] = [parseState(this.#last), { error }];
+        [state, otherKeys, unread] = [parseState(this.#last), [], { error }];
       }
-      const result = await change(state);
+      const result = await change(state, otherKeys);
       [this.#last, this.#unsaved] = [JSON.stringify(state), true];
       try {
         if (unread) throw unread.error;
-        if (this.#last !== saved) await this.#store.replace(saved, this.#last, mayWrite);
+        const value = JSON.stringify(toStore());
+        if (value !== saved) await this.#store.replace(saved, value, mayWrite);
         this.#unsaved = false;
       } catch (error) {
         await onUnsaved(error);

@@ -4,12 +4,14 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"sync"
 	"testing"
 
 	"keelstone.example/treepollen/head/headtest"
 	"keelstone.example/treepollen/internal/command/nodedir"
 	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/machine/must"
+	"keelstone.example/treepollen/internal/shared/api"
 )
 
 func TestJavaScriptClientsOfTwoNetworksMayShareAStorage(t *testing.T) {
@@ -25,4 +27,34 @@ func TestJavaScriptClientsOfTwoNetworksMayShareAStorage(t *testing.T) {
 		symptom = errors.New("a round tells that the other network's head is set aside")
 	}
 	knownbug.Expect(t, "K743", symptom)
+}
+
+func TestJavaScriptClientsOfTwoNetworksKeepTheirOwnDirectoriesAndTurns(t *testing.T) {
+	var mu sync.Mutex
+	var asked []string
+	take := func(relay string) api.Result {
+		mu.Lock()
+		defer mu.Unlock()
+		asked = append(asked, relay)
+		return api.Result{Status: api.Durable}
+	}
+	keeper, stranger := nodedir.NewKey(), headtest.NewSigner("other.example")
+	one, unlisting := scriptedEdition(t, keeper, 1, signer.Config(), take), scriptedEdition(t, keeper, 2, headtest.NewSigner("third.example").Config(), nil)
+	one["relays"] = []any{one["directory"], scriptedEdition(t, keeper, 1, signer.Config(), take)["directory"]}
+	unlisting["relays"] = []any{unlisting["directory"]}
+	other := scriptedEdition(t, nodedir.NewKey(), 1, stranger.Config(), func(string) api.Result { return api.Result{Status: api.Durable} })
+	got := runInNode(t, fmt.Sprintf(`import { Client } from "./treepollen.js";
+		const [networks, notes, unlisting] = %s, storage = { getItem: () => storage.kept, setItem: (_, value) => (storage.kept = value) };
+		const clients = networks.map((options) => new Client({ ...options, storage, timeout: 60_000 }));
+		const round = (client) => client.pollinate().then(({ length }) => length, (error) => error.setAside?.map((note) => note.split("\n")[0]).join() ?? error.name);
+		await Promise.all(clients.map((client) => client.refresh()));
+		await Promise.all(clients.map((client, i) => client.add(notes[i])));
+		for (let i = 0; i < 2; i++) console.log(...(await Promise.all(clients.map(round))));
+		console.log(await round(new Client({ ...unlisting, storage, timeout: 60_000 })));`,
+		must.Get(json.Marshal([]any{[]any{one, other}, []string{string(signer.Sign(history.Tree(5))), string(stranger.Sign(history.Tree(5)))}, unlisting}))))
+	mu.Lock()
+	defer mu.Unlock()
+	if got != "1 1\n1 1\nlog.example" || len(asked) != 2 || asked[0] == asked[1] {
+		t.Errorf("the rounds give %q, and the first network's start at %q", got, asked)
+	}
 }
