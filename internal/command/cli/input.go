@@ -3,6 +3,7 @@ package cli
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"fmt"
 	"io"
 	"os"
@@ -82,9 +83,11 @@ func readLogs(cmd *cobra.Command, path string, mayAsk bool, headFiles ...string)
 	asked := list.Ask(cmd.Context(), whom)
 	merger.Add(asked)
 	inUse := map[string]bool{}
+	var used []string
 	for _, file := range headFiles {
 		text := peek(cmd, file)
 		merger.Add(list.ShardsNamedIn(text))
+		used = append(used, logsUsedIn(text)...)
 		for _, c := range merger.Dropped {
 			inUse[c.Origin] = inUse[c.Origin] || bytes.Contains(text, []byte(`"`+c.Origin+`"`))
 		}
@@ -95,8 +98,18 @@ func readLogs(cmd *cobra.Command, path string, mayAsk bool, headFiles ...string)
 		}
 	}
 	printNotes(cmd, merger.Notes)
-	logs, err = head.NewLogs(merger.Logs())
-	return logs, asked.Silent, err
+	if logs, err = head.NewLogs(merger.Logs()); err != nil {
+		return nil, nil, err
+	}
+	// A state does not say whose a log in use is, and the news of its fork needs a key.
+	return logs.With(list.UnderSoleRekor(used)), asked.Silent, nil
+}
+
+// logsUsedIn gives the origins that a client's state lists as in use.
+func logsUsedIn(text []byte) []string {
+	var state struct{ Logs []string }
+	_ = json.Unmarshal(trimMark(text), &state) // Any other file lists none.
+	return state.Logs
 }
 
 // peek reads a file only if it can be read again. That reading reports any error.

@@ -50,22 +50,27 @@ func TestARekorThatSignsUnderAnotherHostCannotDisownAHead(t *testing.T) {
 }
 
 func TestARekorsShardInUseIsKnownWithoutAHead(t *testing.T) {
-	root := scratchFile(t, []byte(`{"tlogs": [`+rootEntry("https://rekor.example:3000", headtest.RekorKeys()["Ed25519"].DER())+`]}`))
-	find := func(origin string) error {
+	key := headtest.RekorKeys()["Ed25519"]
+	entry := rootEntry("https://rekor.example:3000", key.DER())
+	find := func(entries, origin string) error {
 		cmd := &cobra.Command{}
 		cmd.SetContext(t.Context())
 		cmd.SetErr(t.Output())
-		logs, _, err := readLogs(cmd, root, false, scratchFile(t, stateThatUses(origin)))
+		logs, _, err := readLogs(cmd, scratchFile(t, []byte(`{"tlogs": [`+entries+`]}`)), false, scratchFile(t, stateThatUses(origin)))
 		must.Do(err)
-		if _, known := logs.ByOrigin(origin); !known {
+		if _, err := logs.Open([]byte(key.Checkpoint(origin, head.Tree{N: 7}))); err != nil {
 			return errors.New(origin + " is unknown, so no news of its fork verifies")
 		}
 		return nil
 	}
-	if err := find("rekor.example:3000 - 123"); err != nil {
+	if err := errors.Join(find(entry, "rekor.example:3000 - 123"), find(entry, "rekor.example - 123")); err != nil {
 		t.Error(err)
 	}
-	knownbug.Expect(t, "K472", find("rekor.example - 123"))
+	if find(entry, "Rekor") == nil {
+		t.Error("an early Rekor's shards are one log")
+	}
+	second := rootEntry("https://second.example", simlog.New(simlog.Config{Origin: "a", API: simlog.RFC6962}).Key())
+	knownbug.Expect(t, "K472", find(second+","+entry, "rekor.example - 123"))
 }
 
 func TestARekorV2ThatSignsUnderAnotherHostCannotDisownAHead(t *testing.T) {
