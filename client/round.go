@@ -267,7 +267,7 @@ func (r *round) apply(s *state) error {
 	var provenHeads []head.Head
 	for i, o := range r.outcomes {
 		if proven[o.Head.ID()] = r.proven(i); r.proven(i) {
-			provenHeads = append(provenHeads, o.Head)
+			provenHeads = append(provenHeads, o.Head, o.CoveredBy)
 			s.notePublic(o.Head)
 			s.notePublic(o.CoveredBy)
 			s.headsAside = slices.DeleteFunc(s.headsAside, func(aside storedHead) bool { return aside.hasTreeOf(o.Head) || aside.hasTreeOf(o.CoveredBy) })
