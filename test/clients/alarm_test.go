@@ -3,10 +3,12 @@ package clients
 import (
 	"crypto/ed25519"
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -139,4 +141,37 @@ func TestJavaScriptHoldsSavedEvidenceAgainstAnUnprovenHead(t *testing.T) {
 			t.Errorf("got %q", got)
 		}
 	})
+}
+
+func TestInJavaScriptOnlyTheFirstConflictEndsTheWaitForOtherHeads(t *testing.T) {
+	hidden, accusation := forkAt(12)
+	later, furtherAccusation := forkAt(15)
+	var rounds, collects atomic.Int64
+	relay := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/v1/collect" {
+			collects.Add(1)
+		}
+		if r.URL.Path != api.PollinatePath {
+			http.NotFound(w, r)
+			return
+		}
+		heads := []api.Result{{Status: api.Durable, Evidence: accusation}, {Status: api.Durable}}
+		if rounds.Add(1) > 1 {
+			heads = slices.Insert(heads, 1, api.Result{Status: api.Durable, Evidence: furtherAccusation})
+		}
+		w.Write(must.Get(json.Marshal(api.Answer{Heads: heads, Ticket: "ticket"})))
+	}))
+	defer relay.Close()
+	options := scriptedEdition(t, nodedir.NewKey(), 1, signer.Config(), nil)
+	options["relays"], options["timeout"] = []string{relay.URL}, 60_000
+	got := runInNode(t, fmt.Sprintf(`import { Client } from "./treepollen.js";
+		const [options, honest, ...forked] = %s, client = new Client(options);
+		await client.add(honest);
+		for (const note of forked) {
+			await client.add(note).catch(() => {});
+			console.log(await client.pollinate().catch(({ conflict, outcomes }) => conflict && outcomes.at(-1).cause));
+		}`, must.Get(json.Marshal([]any{options, string(signer.Sign(history.Tree(7))), string(hidden.Bytes()), string(later.Bytes())}))))
+	if got != "waiting\nticket-lost" || collects.Load() != 1 {
+		t.Errorf("after %d requests for verdicts, the honest head's causes are %q", collects.Load(), got)
+	}
 }

@@ -10,6 +10,9 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -129,5 +132,15 @@ func TestVerifyReadsWhatJudgePrinted(t *testing.T) {
 	printed := expectRun(t, string(signer.Sign(history.Tree(5))), 0, "fork: ", "judge", "--logs", logs, "-", scratchFile(t, signer.Sign(history.Fork(1, 5, "fork").Tree(5))))
 	for _, file := range []string{printed, strings.ReplaceAll(printed, "\n", "\r\n"), printed + printed} {
 		expectRun(t, file, 0, "differ at size 5", "verify", "--logs", logs, "-")
+	}
+}
+
+func TestTheDocumentedVerifyCommandsAskForAllOfOneLogsForks(t *testing.T) {
+	for name, text := range map[string]string{"the help": newVerifyCommand().Example, "the manual": string(must.Get(os.ReadFile("../../../docs/auditor-api.md")))} {
+		commands := regexp.MustCompile(`curl .*/v1/forks.*treepollen verify`).FindAllString(text, -1)
+		isPartial := func(command string) bool { return !strings.Contains(command, "origin=") || strings.Contains(command, "brief") }
+		if len(commands) == 0 || slices.ContainsFunc(commands, isPartial) {
+			t.Errorf("%s has %q, but other logs' forks can fill a page, and a brief one leaves long pieces out", name, commands)
+		}
 	}
 }
