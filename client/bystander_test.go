@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"errors"
 	"net/http"
 	"os"
@@ -72,4 +73,20 @@ func TestADistrustIsToldIfNewsOfTheForkWasOnlySaved(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestARoundThatIsCutShortAccusesNoHead(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		r := ticketing(collected(api.Collected{State: api.Waiting}))
+		r.forked, r.routes["/v1/forks"] = []string{public.Origin()}, knowingTheFork().routes["/v1/forks"]
+		c := open(t, config(network{"relay": r}.relays("relay"), ""), public)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		if _, err := c.Pollinate(ctx); errors.Is(err, client.ErrConflict) || !errors.Is(err, client.ErrForked) || !errors.Is(err, ctx.Err()) {
+			t.Errorf("the short round gives %v", err)
+		}
+		if _, err := c.Pollinate(t.Context()); !errors.Is(err, client.ErrConflict) {
+			t.Errorf("a whole round gives %v", err)
+		}
+	})
 }

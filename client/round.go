@@ -99,9 +99,9 @@ func (c *Client) Pollinate(ctx context.Context) ([]Outcome, error) {
 		// Only a ticket can clear a bystander's old head, so a short wait must not condemn it.
 		r.followTickets(ctx, DefaultWait-time.Since(began), func(at int) bool { return r.isSuspect(&saved, at) })
 	}
-	var alarms error
+	var alarms, cutErr error
 	err = c.update(func(s *state) error {
-		r.accuseUnproven(s)
+		cutErr = r.accuseUnproven(ctx, s)
 		err := r.apply(s)
 		alarms = s.tell()
 		return err
@@ -109,7 +109,7 @@ func (c *Client) Pollinate(ctx context.Context) ([]Outcome, error) {
 	s := c.current()
 	alarms = cmp.Or(alarms, s.forkError()) // A client that was closed meanwhile still has its evidence.
 	fullErr := s.fullError(cmp.Or(c.config.HeadsPerLog, DefaultHeadsPerLog))
-	return r.outcomes, errors.Join(alarms, refreshErr, handInErr, newsErr, err, fullErr)
+	return r.outcomes, errors.Join(alarms, refreshErr, handInErr, newsErr, cutErr, err, fullErr)
 }
 
 // startRound moves on to the next first relay before any is asked, so that
@@ -229,14 +229,20 @@ func (r *round) record(at int, e evidence.Evidence) {
 }
 
 // accuseUnproven holds saved evidence against each head that is a side of it. News does not
-// say which side is the public one, so this comes after the wait for proofs.
-func (r *round) accuseUnproven(s *state) {
+// say which side is the public one, so this comes after the wait for proofs, and a round that is cut short accuses nobody.
+func (r *round) accuseUnproven(ctx context.Context, s *state) (undecided error) {
 	for at, o := range r.outcomes {
 		i := slices.IndexFunc(s.forks, func(f Fork) bool { return isSideOf(f.Evidence, o.Head) })
-		if i >= 0 && !r.proven(at) && !slices.Contains(s.public, treeName(o.Head)) {
+		if i < 0 || r.proven(at) || slices.Contains(s.public, treeName(o.Head)) {
+			continue
+		}
+		if ctx.Err() == nil {
 			r.record(at, s.forks[i].Evidence)
+		} else {
+			undecided = fmt.Errorf("%v is a side of a fork, and the round ended before its verdict: %w", o.Head, ctx.Err())
 		}
 	}
+	return undecided
 }
 
 // isSuspect reports whether an unproven head is a side of saved evidence, though this round brought none against it.
