@@ -228,8 +228,13 @@ func (r *round) fetchNews(ctx context.Context, s state) error {
 			return nil
 		}
 	}
-	if len(r.outcomes) > 0 {
-		return nil // A rumour that no relay backs is no news.
+	// No relay has denied the rumours. Only one that is unanswered, of a log in use, leaves the client in doubt.
+	isDoubt := func(origin string) bool {
+		isOfIt := func(f Fork) bool { return f.Evidence.Origin() == origin }
+		return slices.Contains(s.used, origin) && !s.hasForked(origin) && !slices.ContainsFunc(r.forks, isOfIt)
+	}
+	if len(r.outcomes) > 0 && !slices.ContainsFunc(r.relays.URLs, func(relay string) bool { return slices.ContainsFunc(r.forked[relay], isDoubt) }) {
+		return nil
 	}
 	return errors.New("no relay gave the news of forks")
 }

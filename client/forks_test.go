@@ -119,11 +119,28 @@ func TestNewsOfAForkRevealsNeitherLogNorHead(t *testing.T) {
 func TestIdleClientHearsOfAForkButBelievesNoRumour(t *testing.T) {
 	net := network{"relay": honestRelay()}
 	net["relay"].forked = []string{public.Origin()}
+	net["relay"].routes = map[string]http.HandlerFunc{"/v1/forks": serving(api.Forks{})}
 	c := open(t, config(net.relays("relay"), ""), public)
 	must.Get(c.Pollinate(t.Context()))
 	net["relay"] = knowingTheFork()
 	if o, err := c.Pollinate(t.Context()); len(o) > 0 || !errors.Is(err, client.ErrForked) || len(c.Forks()) != 1 {
 		t.Errorf("got %+v, %v", o, err)
+	}
+}
+
+func TestARumourFailsARoundOnlyIfNoRelayGivesItsList(t *testing.T) {
+	net := network{"rumouring": honestRelay(), "listing": honestRelay()}
+	net["rumouring"].forked = []string{public.Origin()}
+	net["listing"].routes = map[string]http.HandlerFunc{"/v1/forks": serving(api.Forks{})}
+	if _, err := open(t, config(net.relays("rumouring"), ""), public).Pollinate(t.Context()); err == nil || errors.Is(err, client.ErrForked) {
+		t.Errorf("with no list, the round gives %v", err)
+	}
+	if _, err := open(t, config(net.relays("rumouring", "listing"), ""), public).Pollinate(t.Context()); err != nil {
+		t.Errorf("with another relay's list, the round gives %v", err)
+	}
+	net["rumouring"].forked = []string{other.Config().Origin}
+	if _, err := open(t, config(net.relays("rumouring"), ""), public).Pollinate(t.Context()); err != nil {
+		t.Errorf("after a rumour of another log, the round gives %v", err)
 	}
 }
 

@@ -167,8 +167,8 @@ export class Round {
   }
 
   // Whether it asks does not depend on which logs the client uses, or on its own conflicts.
-  // It gives false if the round has heard from no relay.
-  async fetchNews(relays) {
+  // It gives false if no relay gave its list, and the round has heard from none, or of a fork in one of the used logs.
+  async fetchNews(relays, used) {
     const isNews = (origin) => !this.#known.some((fork) => fork.origin === origin && !fork.own);
     const first = relays.findIndex((relay) => this.outcomes.length === 0 || this.#forked.get(relay)?.some(isNews));
     if (first < 0) return true;
@@ -180,7 +180,8 @@ export class Round {
       }
       if (page.status === 200 && page.isJSON && !page.partial) return true;
     }
-    return this.outcomes.length > 0; // A rumour that no relay backs is no news.
+    const isDoubt = (origin) => used.includes(origin) && ![...this.#known, ...this.#forks].some((fork) => fork.origin === origin);
+    return this.outcomes.length > 0 && ![...this.#forked.values()].flat().some(isDoubt);
   }
 
   #proven() {

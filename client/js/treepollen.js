@@ -215,7 +215,7 @@ export class Client {
       if (problems.length === 0) await orNull(this.#refresh([], () => {}));
       problems.push("no relay took some of the heads");
     }
-    if (!(await round.fetchNews(relays))) problems.push("no relay gave the news of forks");
+    if (!(await round.fetchNews(relays, began.logs))) problems.push("no relay gave the news of forks");
     const saved = await update((state) => {
       // If the round is cut short and the log is then distrusted, only the storage knows of the fork.
       const known = state.forks.map(({ origin }) => origin);

@@ -175,3 +175,27 @@ func TestInJavaScriptOnlyTheFirstConflictEndsTheWaitForOtherHeads(t *testing.T) 
 		t.Errorf("after %d requests for verdicts, the honest head's causes are %q", collects.Load(), got)
 	}
 }
+
+func TestInJavaScriptARumourFailsARoundOnlyIfNoRelayGivesItsList(t *testing.T) {
+	rumouring := func(list string) string {
+		relay := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == api.PollinatePath {
+				w.Write(must.Get(json.Marshal(api.Answer{Heads: []api.Result{{Status: api.Durable}}, Forked: []string{signer.Config().Origin}})))
+			} else {
+				fmt.Fprint(w, list)
+			}
+		}))
+		t.Cleanup(relay.Close)
+		return relay.URL
+	}
+	given := []any{scriptedEdition(t, nodedir.NewKey(), 1, signer.Config(), nil), string(signer.Sign(history.Tree(7))), rumouring("<p>The site"), rumouring(`{"forks": []}`)}
+	if got := runInNode(t, fmt.Sprintf(`import { Client } from "./treepollen.js";
+		const [options, note, mute, listing] = %s;
+		for (const relays of [[mute], [mute, listing]]) {
+			const client = new Client({ ...options, relays, timeout: 60_000 });
+			await client.add(note);
+			console.log(await client.pollinate().then(() => "fine", ({ message }) => message));
+		}`, must.Get(json.Marshal(given)))); got != "no relay gave the news of forks\nfine" {
+		t.Errorf("the rounds give %q", got)
+	}
+}

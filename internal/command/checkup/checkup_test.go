@@ -58,10 +58,12 @@ func TestTheHandInFitsHoweverManyLogsThereAre(t *testing.T) {
 			return pollen, nil
 		case path == api.CollectPath:
 			return nil, errors.New(api.UnknownTicket)
+		case strings.HasPrefix(path, "/v1/forks"):
+			return []byte(`{"forks":[]}`), nil
 		case heads == 0 || heads > api.MaxHeads:
 			return nil, fmt.Errorf("%d heads", heads)
 		default:
-			return json.Marshal(api.Answer{Heads: slices.Repeat([]api.Result{{Status: api.Durable}}, heads)})
+			return json.Marshal(api.Answer{Heads: slices.Repeat([]api.Result{{Status: api.Durable}}, heads), Pollen: []string{"note"}})
 		}
 	}}
 	if c.handIn(t.Context()); c.findings[0].Grade != OK {

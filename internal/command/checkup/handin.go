@@ -18,6 +18,9 @@ func (c *checkup) handIn(ctx context.Context) {
 	if err == nil && len(pollen) > 0 {
 		err = c.handBack(ctx, pollen)
 	}
+	if err == nil && len(pollen) > 0 {
+		err = c.fetchNews(ctx)
+	}
 	if err == nil {
 		err = c.collect(ctx)
 	}
@@ -34,7 +37,7 @@ func (c *checkup) handIn(ctx context.Context) {
 func (c *checkup) handBack(ctx context.Context, pollen []byte) error {
 	heads := slices.Collect(head.Split(pollen))
 	heads = heads[:min(len(heads), api.MaxBody/head.MaxRawSize)]
-	body, err := c.ask(ctx, http.MethodPost, c.url, api.PollinatePath, slices.Concat(heads...))
+	body, err := c.ask(ctx, http.MethodPost, c.url, api.PollinatePath+"?pollen=1&brief=1", slices.Concat(heads...))
 	if err != nil {
 		return err
 	}
@@ -46,6 +49,22 @@ func (c *checkup) handBack(ctx context.Context, pollen []byte) error {
 		if result.Status != api.Durable {
 			return fmt.Errorf("it answers one of its own common heads with %.80q", strings.TrimSpace(result.Status+" "+result.Reason))
 		}
+	}
+	if answer.Pollen == nil {
+		return fmt.Errorf("the query of %s does not reach the relay, so its clients get neither proofs nor news of forks", api.PollinatePath)
+	}
+	return nil
+}
+
+func (c *checkup) fetchNews(ctx context.Context) error {
+	const path = "/v1/forks"
+	body, err := c.ask(ctx, http.MethodGet, c.url, path+"?brief=1", nil)
+	if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	var page api.Forks
+	if json.Unmarshal(body, &page) != nil || page.Forks == nil {
+		return notANodesAnswer(c.url, path)
 	}
 	return nil
 }

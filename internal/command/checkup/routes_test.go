@@ -22,6 +22,9 @@ func TestTheHandInFailsIfARouteDoesNotReachTheRelay(t *testing.T) {
 	if err := errors.Join(
 		passesWith(api.PollinatePath, page, nil),
 		passesWith(api.PollinatePath, []byte(`{"heads":[{"status":"retry"}]}`), nil),
+		passesWith(api.PollinatePath, []byte(`{"heads":[{"status":"durable"}]}`), nil), // as without its query
+		passesWith("/v1/forks", page, nil),
+		passesWith("/v1/forks", nil, errors.New("answered 404: not a node's answer")),
 		passesWith(api.CollectPath, page, nil),
 		passesWith(api.CollectPath, nil, errors.New("answered 404: not a node's answer")),
 	); err != nil {
@@ -39,8 +42,10 @@ func passesWith(route string, answer []byte, failure error) error {
 			return headtest.NewSigner("log.example").Sign(head.Tree{N: 1}), nil
 		case api.CollectPath:
 			return nil, errors.New("answered 404: " + api.UnknownTicket)
+		case "/v1/forks":
+			return []byte(`{"forks":[]}`), nil
 		default:
-			return json.Marshal(api.Answer{Heads: []api.Result{{Status: api.Durable}}, Ticket: "ticket"})
+			return json.Marshal(api.Answer{Heads: []api.Result{{Status: api.Durable}}, Pollen: []string{"note"}, Ticket: "ticket"})
 		}
 	}}
 	c.handIn(context.Background())
