@@ -5,14 +5,17 @@ import { orNull, sleep } from "./round.js";
 
 const ITEM = "treepollen", MAX_TIMER = 2 ** 31 - 1;
 
+// Where site data is blocked, a page gets no locks, and no storage that tabs share.
+let locksWork;
+const hasLocks = () => (locksWork ??= globalThis.navigator?.locks?.query().then(() => true, ({ name }) => name !== "SecurityError"));
+
 // All clients take turns, also those of another copy of this module: two storage objects may be one storage.
 // A write that is overdue may still land, over whatever was written since. So it keeps the lock from other tabs,
 // and until it ends, run is told that it may not write.
 const QUEUE = Symbol.for("treepollen.queue"), OVERDUE = Symbol.for("treepollen.overdue");
 export function inTurn(run) {
-  const locks = globalThis.navigator?.locks;
-  const locked = (resolve, reject) => locks.request(ITEM, () => run(true).then(resolve, reject).then(() => globalThis[OVERDUE])).catch(reject);
-  const turn = () => (locks && !globalThis[OVERDUE] ? new Promise(locked) : run(!globalThis[OVERDUE]));
+  const locked = (resolve, reject) => navigator.locks.request(ITEM, () => run(true).then(resolve, reject).then(() => globalThis[OVERDUE])).catch(reject);
+  const turn = async () => ((await hasLocks()) && !globalThis[OVERDUE] ? new Promise(locked) : run(!globalThis[OVERDUE]));
   return (globalThis[QUEUE] = orNull(globalThis[QUEUE] ?? Promise.resolve()).then(turn));
 }
 
@@ -45,7 +48,6 @@ export class Store {
   #storage;
   #limit;
   #mayBeShared;
-  #hasTabs;
 
   /** Without a storage, it keeps the state in memory. A read or a write may take limit milliseconds. */
   constructor(storage, limit) {
@@ -53,7 +55,10 @@ export class Store {
     this.#storage = storage ?? { getItem: () => kept, setItem: (_, value) => (kept = value) };
     this.#limit = Math.min(limit, MAX_TIMER);
     this.#mayBeShared = Boolean(storage);
-    this.#hasTabs = Boolean(storage && globalThis.document && navigator.locks);
+  }
+
+  #hasTabs() {
+    return this.#mayBeShared && globalThis.document && hasLocks();
   }
 
   async #inTime(work) {
@@ -66,7 +71,7 @@ export class Store {
     return this.#inTime(async (tooLate) => {
       for (; ; await sleep(REREAD_MS)) {
         const value = await Promise.race([tooLate, this.#storage.getItem(ITEM)]);
-        if (!this.#hasTabs || !(await wasReplacedElsewhere(value))) return value;
+        if (!(await this.#hasTabs()) || !(await wasReplacedElsewhere(value))) return value;
       }
     });
   }
@@ -75,7 +80,7 @@ export class Store {
     if (!mayWrite && this.#mayBeShared) throw new Error("an earlier write to a client's storage has not ended");
     const write = (async () => {
       await this.#storage.setItem(ITEM, value);
-      if (this.#hasTabs && isInLocalStorage(value)) await markReplaced(old);
+      if ((await this.#hasTabs()) && isInLocalStorage(value)) await markReplaced(old);
     })();
     const giveUp = (error) => {
       globalThis[OVERDUE] = orNull(write).then(() => delete globalThis[OVERDUE]);

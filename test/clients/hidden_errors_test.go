@@ -59,3 +59,14 @@ func TestInJavaScriptALateWriteOverwritesNoHeadThatWasSaved(t *testing.T) {
 		}
 	})
 }
+
+func TestJavaScriptHoldsAHeadWhereThePageIsDeniedLocks(t *testing.T) {
+	given := must.Get(json.Marshal([]any{scriptedEdition(t, nodedir.NewKey(), 1, signer.Config(), nil), string(signer.Sign(history.Tree(5)))}))
+	if got := runInNode(t, fmt.Sprintf(`import { Client } from "./treepollen.js";
+		const [options, note] = %s, own = { getItem: () => own.kept, setItem: (_, value) => (own.kept = value) };
+		const deny = () => Promise.reject(new DOMException("denied", "SecurityError"));
+		Object.defineProperties(globalThis, { document: { value: {} }, navigator: { value: { locks: { request: deny, query: deny } } } });
+		for (const storage of [undefined, own]) console.log(await new Client({ ...options, storage }).add(note).then(({ origin }) => origin, String));`, given)); got != "log.example\nlog.example" {
+		t.Errorf("add gives %q", got)
+	}
+}
