@@ -42,6 +42,14 @@ func TestTheDocumentedJavaScriptHandsInADistrustedLogsFork(t *testing.T) {
 	}
 }
 
+func TestTheDocumentedJavaScriptRunsItsRoundAfterAnyError(t *testing.T) {
+	hidden, own := forkAt(12)
+	options := scriptedEdition(t, nodedir.NewKey(), 1, signer.Config(), func(string) api.Result { return api.Result{Status: api.Durable, Evidence: own} })
+	if printed := runSnippet(t, options, hidden, `localStorage.setItem = () => { throw new Error("full"); };`); !strings.HasPrefix(printed, `true {"size":12,`) {
+		t.Errorf("it prints %q", printed)
+	}
+}
+
 func TestTheTutorialsUpdaterTellsOfItsRoundAfterABadCheckpoint(t *testing.T) {
 	_, source, _ := strings.Cut(string(must.Get(os.ReadFile("../../docs/tutorial.md"))), "\npackage main\n")
 	source, _, _ = strings.Cut(source, "\nEND\n")
@@ -54,14 +62,14 @@ func TestTheTutorialsUpdaterTellsOfItsRoundAfterABadCheckpoint(t *testing.T) {
 }
 
 // runSnippet runs the JavaScript of docs/client.md, and then its round again.
-func runSnippet(t *testing.T, options map[string]any, hidden head.Head) string {
+func runSnippet(t *testing.T, options map[string]any, hidden head.Head, before ...string) string {
 	_, snippet, _ := strings.Cut(string(must.Get(os.ReadFile("../../docs/client.md"))), "```js\n")
 	snippet, _, _ = strings.Cut(strings.Replace(snippet, "https://relay.example", fmt.Sprint(options["directory"]), 1), "\n```")
 	given := must.Get(json.Marshal([]any{options["keeper"], string(hidden.Bytes()), headtest.Files(hidden)["Sigstore bundle"]}))
 	secondRound := snippet[strings.LastIndex(snippet, "\n"):]
 	program := fmt.Sprintf(`const [keeper, checkpoint, textOfABundle] = %s;
 		const localStorage = { getItem: (key) => localStorage[key], setItem: (key, value) => (localStorage[key] = value) };
-		%s%s`, given, snippet, secondRound)
+		%s%s%s`, given, strings.Join(before, ""), snippet, secondRound)
 	return runInNode(t, program)
 }
 
