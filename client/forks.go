@@ -207,10 +207,12 @@ func (s *state) acquit(proven []head.Head) map[head.ID]*evidence.Evidence {
 
 // fetchNews gets the evidence behind a relay's list of forked logs. Whether it
 // asks does not depend on which logs the client uses, or on its own conflicts. A
-// client with nothing to hand in has seen no list, and always asks.
+// client that has seen no list, as with nothing to hand in, always asks.
 func (r *round) fetchNews(ctx context.Context, s state) error {
 	isNews := func(origin string) bool { return !s.hasFork(origin, head.Head{}) }
-	first := slices.IndexFunc(r.relays.URLs, func(relay string) bool { return len(r.outcomes) == 0 || slices.ContainsFunc(r.forked[relay], isNews) })
+	first := slices.IndexFunc(r.relays.URLs, func(relay string) bool {
+		return len(r.outcomes) == 0 || slices.Contains(r.listless, relay) || slices.ContainsFunc(r.forked[relay], isNews)
+	})
 	if first < 0 {
 		return nil
 	}

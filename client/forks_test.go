@@ -144,6 +144,14 @@ func TestARumourFailsARoundOnlyIfNoRelayGivesItsList(t *testing.T) {
 	}
 }
 
+func TestAClientWhoseQueryIsDroppedHearsOfAFork(t *testing.T) {
+	r := saying(api.Durable)
+	r.routes = knowingTheFork().routes
+	if _, err := open(t, config(network{"relay": r}.relays("relay"), ""), signer.Head(history.Tree(7))).Pollinate(t.Context()); !errors.Is(err, client.ErrForked) {
+		t.Errorf("the round gives %v", err)
+	}
+}
+
 func TestOnlyAnAuditorsAnswerMakesAReport(t *testing.T) {
 	_, e := evidence.Judge(victim, public, evidence.Link{Proof: history.Proof(10, 20)})
 	for answer, want := range map[string]bool{`{"forked": "` + e.Origin() + `"}`: true, "": false, "{}": false, "<p>Sign in": false} {

@@ -52,6 +52,7 @@ type round struct {
 	tickets  []ticket
 	forks    []Fork              // verified in this round
 	forked   map[string][]string // by relay: the logs that it says have forked
+	listless []string            // the relays whose answers lack the pollen, and so that list
 	before   state               // what earlier rounds have told
 	// lastChance is set if the state cannot be saved. No later round may then make up
 	// for a relay that acknowledges a head and drops it, so unproven heads go to all.
@@ -170,7 +171,11 @@ func (r *round) handIn(ctx context.Context) error {
 
 // hear takes in a relay's answer about the heads with these indexes.
 func (r *round) hear(relay string, indexes []int, answer *api.Answer) {
-	r.forked[relay] = answer.Forked
+	// A proxy may have dropped the query. A busy relay leaves the pollen out too, and is spared a further request.
+	isBusy := slices.ContainsFunc(answer.Heads, func(said api.Result) bool { return said.Status == Retry })
+	if r.forked[relay] = answer.Forked; answer.Pollen == nil && answer.Forked == nil && !isBusy {
+		r.listless = append(r.listless, relay)
+	}
 	for i, said := range answer.Heads {
 		at := indexes[i]
 		prefix := r.outcomes[at].Head.Origin() + "\n"

@@ -26,6 +26,7 @@ export class Round {
   #forks = [];
   #known; // the verified evidence of earlier rounds
   #forked = new Map();
+  #listless = new Set(); // the relays whose answers lack the pollen, and so that list: a proxy may have dropped the query
   #network;
   #request;
 
@@ -72,6 +73,8 @@ export class Round {
     const answer = await this.#ask(relay, "/v1/pollinate?pollen=1&brief=1", outcomes.map(({ head }) => inSeries(head)).join("\n"));
     if (!oneEach(answer.heads, outcomes)) return false;
     this.#forked.set(relay, listOf(answer.forked));
+    // A busy relay leaves the pollen out too, and is spared a further request.
+    if (!answer.pollen && !answer.forked && !answer.heads.some(({ status }) => status === "retry")) this.#listless.add(relay);
     const ticket = typeof answer.ticket === "string" && answer.ticket, open = new Map();
     const answered = answer.heads.map((said) => said.status !== "durable" || Boolean(said.proof));
     for (const [i, outcome] of outcomes.entries()) {
@@ -170,7 +173,7 @@ export class Round {
   // It gives false if no relay gave its list, and the round has heard from none, or of a fork in one of the used logs.
   async fetchNews(relays, used) {
     const isNews = (origin) => !this.#known.some((fork) => fork.origin === origin && !fork.own);
-    const first = relays.findIndex((relay) => this.outcomes.length === 0 || this.#forked.get(relay)?.some(isNews));
+    const first = relays.findIndex((relay) => this.outcomes.length === 0 || this.#listless.has(relay) || this.#forked.get(relay)?.some(isNews));
     if (first < 0) return true;
     for (const relay of rotated(relays, first)) {
       const page = await this.#ask(relay, "/v1/forks?brief=1");

@@ -199,3 +199,20 @@ func TestInJavaScriptARumourFailsARoundOnlyIfNoRelayGivesItsList(t *testing.T) {
 		t.Errorf("the rounds give %q", got)
 	}
 }
+
+func TestAJavaScriptClientWhoseQueryIsDroppedHearsOfAFork(t *testing.T) {
+	_, piece := forkAt(12)
+	relay := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		answers := map[string]any{api.PollinatePath: api.Answer{Heads: []api.Result{{Status: api.Durable}}}, "/v1/forks": api.Forks{Forks: []json.RawMessage{piece}}}
+		w.Write(must.Get(json.Marshal(answers[r.URL.Path])))
+	}))
+	defer relay.Close()
+	options := scriptedEdition(t, nodedir.NewKey(), 1, signer.Config(), nil)
+	options["relays"], options["timeout"] = []string{relay.URL}, 60_000
+	if got := runInNode(t, fmt.Sprintf(`import { Client } from "./treepollen.js";
+		const [options, note] = %s, client = new Client(options);
+		await client.add(note);
+		console.log(await client.pollinate().catch(({ name }) => name));`, must.Get(json.Marshal([]any{options, string(signer.Sign(history.Tree(7)))})))); got != "ForkError" {
+		t.Errorf("the round gives %q", got)
+	}
+}
