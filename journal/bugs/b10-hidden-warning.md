@@ -12,10 +12,12 @@ Also, JavaScript's `toBase64` spread its bytes into arguments, and a long head o
 **Fix.** A piece with an irregular or outsized head is given only if no other verifies. The ledger notes that as it takes or loads a piece,
 so a log cannot make it verify thousands for each choice. `toBase64` spreads nothing. `AccuseAt` tries regular heads first.
 
-**What is left.** Nodes of earlier releases choose as before. If every piece has such a head, clients that cannot verify it still get no warning.
-A piece has one if the tip and all of the log's recent heads that reach the fork are irregular.
+**The rest.** A log that signed only with SHA-224 still raised no warning in JavaScript, since WebCrypto lacks that hash. `sha224.js` now has it.
+For RSA it encodes the digest and compares. For ECDSA it multiplies the key and `s` by the ratio of the two digests, and WebCrypto verifies under SHA-256.
+
+**What is left.** Programs of earlier releases choose and verify as before.
 
 **Cost.** A client that pins only a log's new key cannot verify an ordinary piece under a former key that is still listed, which now goes before an irregular one under the new key.
 
 **Tests.** `TestALaterPieceThatSomeClientsCannotVerifyHidesNoOther` (ledger), `TestJavaScriptVerifiesEvidenceWithALongIrregularHead` (test/clients),
-`TestEvidenceSetsAForkAgainstARegularHeadIfThereIsOne` (sim).
+`TestJavaScriptVerifiesEvidenceWhoseHeadHasSHA224` (test/clients), `TestEvidenceSetsAForkAgainstARegularHeadIfThereIsOne` (sim).

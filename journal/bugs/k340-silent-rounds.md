@@ -8,7 +8,7 @@
 
 **Fix.** A round always tells if no node gave the directory, if no relay took a head, or if it had no head and no relay gave the news of forks. JavaScript throws a `RoundError`, which has the outcomes.
 
-**What did not work.** To fail on every such rumour would let one relay cause errors at will. `TestIdleClientHearsOfAForkButBelievesNoRumour` refused that.
+**What did not work.** To fail on every such rumour would let one relay cause errors at will. `TestIdleClientHearsOfAForkButBelievesNoRumour` refused that. Since [K800](k800-news-that-never-came.md), a round fails if no relay at all gives its list.
 
 **Cost.** A JavaScript program must catch `RoundError`, or an outage ends it. A rumour of a fork that its relay does not answer for is taken to the round's other relays.
 

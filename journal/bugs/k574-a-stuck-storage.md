@@ -1,6 +1,6 @@
 # K574: one JavaScript client's stuck storage holds up all others of the program (caused by K240's fix)
 
-**Partly fixed. Found by** an independent test of the clients, on real processes.
+**Fixed. Found by** an independent test of the clients, on real processes.
 
 **How it showed.** One client's `getItem` never resolves. Another, with its own storage, then never returns.
 
@@ -8,8 +8,10 @@
 
 **Fix.** A read is given up after twelve timeouts, and counts as a failed storage. That loses nothing, since an unread storage is not written.
 
-**Still open** for a write that never ends. It might land later, over another client's heads, which is K240's loss. Nothing shows whether two objects are one storage.
+A write is given up likewise, but it may land later, over another client's heads, which is K240's loss. Nothing shows whether two objects are one storage.
+So until it ends, no client of the program writes to a storage. Each goes on in memory, runs its rounds, and throws an error that says why.
 
-**Cost.** Each step of the stuck client holds the others for a minute. A storage that needs over a minute for a read now gives an error.
+**Cost.** Each read of the stuck client holds the others for a minute, and a stuck write does so once. A storage that needs over a minute now gives an error.
+Other tabs still wait for the write, since it keeps the browser's lock.
 
-**Tests.** `TestInJavaScriptAStuckStorageHoldsUpNoOtherClient` (test/clients), whose second half is expected to fail.
+**Tests.** `TestInJavaScriptAStuckStorageHoldsUpNoOtherClient` and `TestInJavaScriptALateWriteOverwritesNoHeadThatWasSaved` (test/clients).

@@ -20,6 +20,10 @@ If that has already lost them, a round fails and says that it has evidence which
 **Cost.** Evidence made with a stolen key also lasts. The client did rely on that key, so only its owner ends the alarm, by moving the state aside.
 A client that runs no round between the fork and the removal never hears of it.
 
+**Why that stays.** A trial kept the former keys for the news of forks. One relay could then raise a lasting alarm with a piece that it first showed after the removal.
+Evidence has no date that its signer cannot choose, so a client cannot tell a fork from before the removal from one that a thief of the key made afterwards.
+To end such a key's power is what a removal is for. A keeper who wants clients to hear of a fork marks the log as distrusted. A victim is told that its head is set aside.
+
 **Tests.** `TestNoEditionEndsAnAlarm`, `TestEvidenceInStateOfVersion1`, `TestAnEditionInMidRoundLeavesTheVictimItsConflict` (client); `TestPollinateTellsOfItsEvidenceWithoutADirectory` (cli); `TestJavaScriptTellsOfItsEvidenceAtOnceAndForGood` (test/clients).
 
 **Expected to fail,** for what is left of K72: `TestAClientHearsOfAForkWhoseLogWasRemovedBetweenItsRounds` (client).

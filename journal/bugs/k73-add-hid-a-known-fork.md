@@ -18,6 +18,9 @@
 
 **Cost.** A victim's program that exits at the error runs no round, so it must go on as the tutorial's now does. A bystander gets nil for a later head of the hidden branch, as for any head that no round has judged; its rounds still give `ErrForked`.
 
+**Why that stays.** `Add` makes no request, and a root shows nothing of a smaller tree without a proof. A later head of the hidden branch and one of the public branch
+are both a size, a fresh hash and a signature. So `Add` can only fail for both or for neither, and the table's third row is the trial of both. A program that wants that checks `Forks`.
+
 **Tests.** `TestSavedEvidenceIsToldBeforeAnyRound`, `TestNewsOfAForkKeepsNoOtherHeadFromItsRound` (client); `TestJavaScriptTellsOfItsEvidenceAtOnceAndForGood`, `TestJavaScriptAddsABystandersOtherHeads` (test/clients).
 
 **Expected to fail,** for what is left of K73: `TestAddWarnsABystanderOfALaterHeadOfTheHiddenBranch` (client).

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tests.** None: only an example changed.
+**Tests.** `TestTheDocumentedVerifyCommandsAskForAllOfOneLogsForks` (cli).

@@ -10,6 +10,6 @@
 
 **Cost.** The other heads stay until the next round.
 
-**Tests.** `TestNoOtherHeadsWaitDelaysANewConflict` (client). JavaScript has the same rule, which only the independent test's script checks.
+**Tests.** `TestNoOtherHeadsWaitDelaysANewConflict` (client) and `TestInJavaScriptOnlyTheFirstConflictEndsTheWaitForOtherHeads` (test/clients).
 
 **What the fix broke.** A victim that got a new fork before each round never had another log's old head proven, as an independent test found. Only the first conflict in a log now ends the wait (`TestAFurtherConflictLeavesOtherHeadsTheirWait`).

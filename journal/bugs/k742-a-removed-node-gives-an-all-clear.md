@@ -12,4 +12,4 @@
 
 **Tests.** `TestARemovedNodeIsNotReady` (sim).
 
-**What the fix broke.** With no pollen at all, `/v1/collect` panicked for `cosigners=all`, and forks that the relay knew were hidden. An independent test found both. A removed relay now still names and serves those forks, as a `partial` list, which a client takes for no answer. The panic has no test.
+**What the fix broke.** With no pollen at all, `/v1/collect` panicked for `cosigners=all`, and forks that the relay knew were hidden. An independent test found both. A removed relay now still names and serves those forks, as a `partial` list, which a client takes for no answer. `TestARemovedRelayAnswersATicketThatWantsAllCosigners` (sim) guards against the panic.
