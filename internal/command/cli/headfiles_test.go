@@ -30,7 +30,7 @@ func TestCommandsSendTheHeadOfEachFileAndNoMore(t *testing.T) {
 				t.Errorf("%s: the relay got %.300q", kind, body)
 			}
 			handIns.Add(1)
-			must.Get(io.WriteString(w, asJSON(api.Answer{Heads: []api.Result{{Status: api.Durable}}})))
+			must.Get(io.WriteString(w, asJSON(api.Answer{Heads: []api.Result{{Status: api.Durable}}, Pollen: []string{"none"}})))
 		}))
 		t.Cleanup(relay.Close)
 		logs := scratchLogsFile(t, config)

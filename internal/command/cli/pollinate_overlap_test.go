@@ -24,7 +24,7 @@ func TestPollinateKeepsItsHeadWhileAnEarlierRunWaits(t *testing.T) {
 	var handIns atomic.Int32
 	relay := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path == api.PollinatePath {
-			answer := api.Answer{Ticket: "ticket"}
+			answer := api.Answer{Pollen: []string{"none"}, Ticket: "ticket"}
 			for range handIns.Add(1) { // The second run offers both heads.
 				answer.Heads = append(answer.Heads, api.Result{Status: api.Durable})
 			}
