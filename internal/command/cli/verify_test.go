@@ -138,7 +138,9 @@ func TestVerifyReadsWhatJudgePrinted(t *testing.T) {
 func TestTheDocumentedVerifyCommandsAskForAllOfOneLogsForks(t *testing.T) {
 	for name, text := range map[string]string{"the help": newVerifyCommand().Example, "the manual": string(must.Get(os.ReadFile("../../../docs/auditor-api.md")))} {
 		commands := regexp.MustCompile(`curl .*/v1/forks.*treepollen verify`).FindAllString(text, -1)
-		isPartial := func(command string) bool { return !strings.Contains(command, "origin=") || strings.Contains(command, "brief") }
+		isPartial := func(command string) bool {
+			return !strings.Contains(command, "origin=") || strings.Contains(command, "brief")
+		}
 		if len(commands) == 0 || slices.ContainsFunc(commands, isPartial) {
 			t.Errorf("%s has %q, but other logs' forks can fill a page, and a brief one leaves long pieces out", name, commands)
 		}
