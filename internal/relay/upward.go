@@ -32,14 +32,18 @@ func (r *Relay) receipted(e mix.Entry, got receipt.Receipt) {
 }
 
 // adopt takes the heads that custody has recovered or inherited, or still holds after an epoch.
-func (r *Relay) adopt(heads []head.Head) {
+func (r *Relay) adopt(heads []head.Head, inherited bool) {
 	var unsafe []head.Head
 	for _, h := range heads {
 		if !r.lodging.isSafe(h) && !r.lodging.parking.rests(h) && !r.lodging.paged.has(receipt.SubjectOf(h)) {
 			unsafe = append(unsafe, h)
 		}
 	}
-	r.mix.Add(unsafe)
+	if inherited {
+		r.mix.Inherit(unsafe)
+	} else {
+		r.mix.Add(unsafe)
+	}
 }
 
 // fate asks the mix first, which lets a head go only after its receipt is noted.

@@ -50,6 +50,8 @@ type Entry struct {
 	Among int32 `cbor:"-"`
 	// WaitUntil ends the grace of a head that may prove to be a tag, in Unix nanoseconds.
 	WaitUntil int64 `cbor:"w,omitzero"`
+	// Inherited is set for a head from a lapsed relay's parcel. It counts as bulk.
+	Inherited bool `cbor:"-"`
 	// Lodged is set if custody is asked to keep the head. Ticket and Index say where its receipt belongs.
 	Lodged bool   `cbor:"l,omitzero"`
 	Ticket string `cbor:"t,omitzero"`
@@ -83,7 +85,26 @@ type slot struct {
 	// account stands for its client and log. Few accounts bound the memory, and nobody can aim at another's.
 	account uint16
 	class   class
-	bulk    bool
+	origin  origin
+}
+
+// origin says whether a head is bulk, and why.
+type origin uint8
+
+const (
+	fromClient origin = iota
+	fromFlood
+	fromEstate
+)
+
+func originOf(e Entry) origin {
+	switch {
+	case e.Inherited:
+		return fromEstate
+	case e.Bulk:
+		return fromFlood
+	}
+	return fromClient
 }
 
 func (s slot) place() fair.Place[uint16] {
@@ -129,6 +150,8 @@ type Counts struct {
 	Urgent, Waiting, Spare, Queued int
 	// Of Waiting and Spare, so many are bulk.
 	WaitingBulk, SpareBulk int
+	// Inherited is a part of WaitingBulk.
+	Inherited int
 	// Uncrowded will be Waiting once they have had their crowd.
 	Uncrowded int
 	Ended     int64
@@ -136,10 +159,13 @@ type Counts struct {
 
 func (c *Counts) add(s slot, heads int) {
 	*[classes]*int{urgent: &c.Urgent, ordinary: &c.Waiting, spare: &c.Spare}[s.class] += heads
-	if s.bulk && s.class == ordinary {
+	if s.origin != fromClient && s.class == ordinary {
 		c.WaitingBulk += heads
-	} else if s.bulk && s.class == spare {
+	} else if s.origin != fromClient && s.class == spare {
 		c.SpareBulk += heads
+	}
+	if s.origin == fromEstate && s.class == ordinary {
+		c.Inherited += heads
 	}
 }
 
@@ -231,7 +257,7 @@ func classOf(e Entry) class {
 func (b *Backlog) add(e Entry, client uint64, seat int, came time.Time) bool {
 	log := e.Head.LogID()
 	s := slot{
-		class: classOf(e), bulk: e.Bulk, bytes: uint32(len(e.Head.Bytes())),
+		class: classOf(e), origin: originOf(e), bytes: uint32(len(e.Head.Bytes())),
 		account: uint16(b.hash(log, client, -1)), turn: b.hash(log, client, seat),
 	}
 	if !b.rooms[s.class].Take(s.place(), int(s.bytes)) {

@@ -152,7 +152,7 @@ func runRelay(ctx context.Context, d *directory.Directory, name, folder string, 
 	}
 	network := must.Get(peer.NewTLS(peer.TLSConfig{Self: name, Key: env.Key, Directory: env.Directory, Bans: env.Bans, Log: quiet}))
 	env.Net = network
-	c = New(env, Hooks{Adopt: func([]head.Head) {}, Safe: safe})
+	c = New(env, Hooks{Adopt: func([]head.Head, bool) {}, Safe: safe})
 	var running sync.WaitGroup
 	running.Go(func() { c.Run(ctx) })
 	running.Go(func() { _ = network.Serve(ctx, ln, env.Mux) })

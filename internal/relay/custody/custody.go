@@ -50,7 +50,7 @@ type Hooks struct {
 	// dead relay. It may take only some, for each epoch it is given again all
 	// that are still unsafe and older than an epoch. Those that a crowded heir
 	// leaves with their custodians come again more seldom.
-	Adopt func([]head.Head)
+	Adopt func(heads []head.Head, inherited bool)
 	// Fate, unless nil, says by a head's subject whether the mix has it, and whether it has had its
 	// receipt. Custody then need not keep a long backlog in memory.
 	Fate func(subject head.ID) (mixed, receipted bool)

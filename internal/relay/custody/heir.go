@@ -157,7 +157,7 @@ func (h *heir) inherit(estate tenant, size int, need urgency, r *rest, open func
 	from.work.AllowN(now, cost(contents))
 	opened, complete := verifyContents(d, contents)
 	r.genuine = len(opened.heads)+len(opened.dormant) == len(slices.Collect(entries(contents)))
-	unsafe := cargo{heads: o.mix(opened).heads}
+	unsafe := cargo{heads: o.mix(opened, true).heads}
 	former := len(cargo{dormant: opened.dormant}.under(d.Known()).heads)
 	r.worthless = !r.genuine || len(unsafe.heads) == 0 && former == 0
 	if former > 0 && former == len(opened.dormant) && o.canAdoptDormant(cost(contents)) {

@@ -203,7 +203,7 @@ func (o *owner) offerAgain(ctx context.Context) {
 		began := time.Now()
 		for _, heads := range o.pendingSince(began.Add(-paceOf(o.env).epoch)) {
 			if heads = slices.DeleteFunc(slices.Clone(heads), paced(o.hooks.Safe)); len(heads) > 0 {
-				o.hooks.Adopt(heads)
+				o.hooks.Adopt(heads, false)
 			}
 		}
 		took = time.Since(began)
@@ -261,7 +261,7 @@ func (o *owner) adopt(p parcel, contents []byte) bool {
 		return true
 	}
 	opened, complete := verifyContents(o.env.Directory.Get(), contents)
-	opened = o.mix(opened)
+	opened = o.mix(opened, false)
 	o.mu.Lock()
 	complete = complete && o.takesBack(p.name, opened.dormantSize())
 	o.reload(r, opened)
@@ -282,9 +282,9 @@ func (o *owner) adopt(p parcel, contents []byte) bool {
 }
 
 // mix gives the mix the heads that are unsafe, and returns those with the dormant ones.
-func (o *owner) mix(opened cargo) cargo {
+func (o *owner) mix(opened cargo, inherited bool) cargo {
 	if opened.heads = slices.DeleteFunc(opened.heads, paced(o.hooks.Safe)); len(opened.heads) > 0 {
-		o.hooks.Adopt(slices.Clone(opened.heads))
+		o.hooks.Adopt(slices.Clone(opened.heads), inherited)
 	}
 	return opened
 }

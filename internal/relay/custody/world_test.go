@@ -148,7 +148,7 @@ func (w *world) start(list ...string) {
 			}
 			r.env = env
 			r.Custody = New(env, Hooks{
-				Safe: w.isSafe, Fate: w.fate, CaughtUp: w.caughtUp, Adopt: func(heads []head.Head) { w.notePending(r, heads) },
+				Safe: w.isSafe, Fate: w.fate, CaughtUp: w.caughtUp, Adopt: func(heads []head.Head, _ bool) { w.notePending(r, heads) },
 				HasWayOut: func() bool { _, none := w.noWayOut.Load(name); return !none },
 			})
 			return func(ctx context.Context) {
@@ -356,7 +356,7 @@ func (w *world) lie(name string, asHeir int) {
 	w.liars[name] = true
 	w.mu.Unlock()
 	w.Start(name, func(env host.Env) func(context.Context) {
-		own := newOwner(env, openShelf(env.Store), Hooks{Safe: w.isSafe, Adopt: func([]head.Head) {}})
+		own := newOwner(env, openShelf(env.Store), Hooks{Safe: w.isSafe, Adopt: func([]head.Head, bool) {}})
 		Remind.Handle(env.Mux, own.serveRemind)
 		alwaysAnswer(env, Store, StoreReply{})
 		alwaysAnswer(env, Lease, LeaseReply{Held: []Name{{1}, {2}}})

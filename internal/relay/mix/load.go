@@ -26,7 +26,7 @@ const (
 type Load struct {
 	// Waiting and Spare count the heads that have had their crowd, have no receipt, and are not urgent.
 	Waiting, Spare int
-	// WaitingBulk and SpareBulk are those of them that were handed in as Bulk.
+	// WaitingBulk and SpareBulk are those of them that were handed in as Bulk, or inherited.
 	WaitingBulk, SpareBulk int
 	// Uncrowded will be Waiting once they have had their crowd.
 	Uncrowded int

@@ -124,11 +124,16 @@ func (m *Mix) HandIn(addr netip.Addr, entries []Entry) (taken []bool) {
 }
 
 // Add keeps heads that came without a client, if they are not in the backlog and fit.
-func (m *Mix) Add(heads []head.Head) {
+func (m *Mix) Add(heads []head.Head) { m.add(heads, false) }
+
+// Inherit is Add for a lapsed relay's heads. Several heirs have each, and most have had a receipt, so they count as bulk.
+func (m *Mix) Inherit(heads []head.Head) { m.add(heads, true) }
+
+func (m *Mix) add(heads []head.Head, inherited bool) {
 	entries := make([]Entry, 0, len(heads))
 	for _, h := range heads {
 		if m.isListed(h) {
-			entries = append(entries, Entry{Head: h, Urgent: m.conflicts(h)})
+			entries = append(entries, Entry{Head: h, Urgent: m.conflicts(h), Inherited: inherited})
 		}
 	}
 	m.arrive(noClient, func(_ uint64, came time.Time) { m.backlog.Adopt(entries, came) })

@@ -31,9 +31,15 @@ func (m *Mix) next(urgent bool, hasRoom func(head.LogID) bool) (runner.Pending, 
 	return runner.Pending{}, true
 }
 
+// heirsPatience is how long inherited heads wait before they win their relay turns. Their owner may be dead.
+const heirsPatience = time.Minute
+
 // waiting leaves out bulk, so that a flood from a few addresses wins its relay no turns.
 func (m *Mix) waiting() int {
 	counts := m.backlog.Counts()
+	if counts.Inherited > 0 && m.backlog.LongestWait(time.Now()) >= heirsPatience {
+		counts.WaitingBulk -= counts.Inherited
+	}
 	return counts.Waiting - counts.WaitingBulk
 }
 
