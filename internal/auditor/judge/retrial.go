@@ -178,6 +178,7 @@ func (j *Judge) endRetrial(m *mirror.Mirror, log head.LogID, epoch int) {
 // publishOffBranch brings out a log's copies that are not shown to be on the branch, and reports whether it has seen them all.
 func (j *Judge) publishOffBranch(ctx context.Context, log head.LogID) bool {
 	j.publishLastFolded(log)
+	j.Homes.Unfold()
 	j.Homes.Fold(func(e feed.Entry) bool {
 		if entry.LogOf(e.Key) == log && j.VerdictOnCopy(e) != ledger.Consistent {
 			if h, _, err := entry.Open(j.env.Directory.Get().Logs(), e); err == nil {

@@ -20,6 +20,17 @@ func (k *Holder) next(from string, p *replica.Pull) (request replica.Request, mo
 	return request, more
 }
 
+// Unfold fetches the heads that this auditor has folded and the other homes have not, as when it folded them on a fork.
+func (k *Holder) Unfold() {
+	k.locked(func() { k.replica.Retake() })
+	k.peers.mu.Lock()
+	defer k.peers.mu.Unlock()
+	k.peers.doubts++
+	for _, a := range k.peers.known {
+		a.called.Raise()
+	}
+}
+
 // wholeAt is the last time at which this disk, or an auditor that gives it its hashes, had a relay's heads of a shard. It needs the lock.
 func (k *Holder) wholeAt(relay string, shard byte) (at time.Time) {
 	if k.replica.WasComplete(shard) {

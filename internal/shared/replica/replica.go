@@ -133,6 +133,13 @@ func (r *Replica) SetStandIns(shard byte, names []string) (changed bool) {
 // Linger puts off the letting go of records that the node took as a stand-in.
 func (r *Replica) Linger(lingers bool) { r.lingers = lingers }
 
+// Retake has the next pulls fetch again what the node took and has dropped since, as after a start.
+func (r *Replica) Retake() {
+	for i := range r.shards {
+		clear(r.shards[i].took)
+	}
+}
+
 // SetFloor says which records the node does without. It removes none.
 func (r *Replica) SetFloor(floor int64) { r.floor = floor }
 
