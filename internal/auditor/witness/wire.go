@@ -67,8 +67,8 @@ func (w *Witness) newerThan(serial int64, logs map[head.LogID]bool) (newer []cos
 			newer = append(newer, c)
 		}
 	}
-	for log, recent := range w.offered {
-		for _, c := range recent {
+	for log := range w.offered {
+		for _, c := range w.onOffer(log) {
 			add(log, c)
 		}
 	}

@@ -74,6 +74,8 @@ type Witness struct {
 	// A cosignature is waiting until its head may become pollen: anyone can have a tag cosigned,
 	// and a log's url may lag far behind its witness calls. Relays get those that are offered.
 	waiting, offered map[head.LogID][]cosigned
+	// earlier has those that an earlier life offered. They are only passed on.
+	earlier map[head.LogID][]cosigned
 	// largest has each log's largest cosignature with its checkpoint. Relays keep that even while it waits.
 	largest map[head.LogID]cosigned
 	// climbs says when each log's sizes were passed.
@@ -105,7 +107,7 @@ func New(env host.Env, j *judge.Judge) *Witness {
 		turn: make(chan struct{}, 1), chains: map[head.LogID][]pledge.Claim{}, tying: map[head.LogID]head.Tree{},
 		examining: make(chan struct{}, examinedAtOnce), inherited: map[head.LogID]bool{},
 		last: map[head.LogID]func() []byte{}, waiting: map[head.LogID][]cosigned{}, offered: map[head.LogID][]cosigned{},
-		largest: map[head.LogID]cosigned{}, climbs: map[head.LogID]climb{}, serial: clock.Now().UnixMicro(),
+		earlier: map[head.LogID][]cosigned{}, largest: map[head.LogID]cosigned{}, climbs: map[head.LogID]climb{}, serial: clock.Now().UnixMicro(),
 	}
 	j.Mirrors.ExpectPledges()
 	Cosignatures.Handle(env.Mux, w.serveCosignatures)
@@ -121,6 +123,8 @@ func (w *Witness) Run(ctx context.Context) {
 	defer must.Wait(&tying)
 	tying.Go(func() { w.tieChains(ctx) })
 	tying.Go(func() { w.leaveForks(ctx) })
+	logs := map[head.LogID]standing{}
+	defer w.tendOffers(logs, true)
 	for ctx.Err() == nil {
 		changed := w.env.Directory.Changed()
 		timing := w.env.Directory.Get().Timing()
@@ -130,6 +134,7 @@ func (w *Witness) Run(ctx context.Context) {
 			w.env.Log.Debug("not cosigning", "err", err)
 			pause = min(timing.Poll, maxSweep)
 		}
+		w.tendOffers(logs, false)
 		clock.SleepOrWake(ctx, clock.UntilBeat(pause), changed)
 	}
 }

@@ -2,9 +2,13 @@ package sim_test
 
 import (
 	"fmt"
+	"net/http"
+	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"keelstone.example/treepollen/internal/machine/host"
 	"keelstone.example/treepollen/internal/rig/sim"
 	"keelstone.example/treepollen/internal/rig/simlog"
 	"keelstone.example/treepollen/internal/shared/directory"
@@ -112,6 +116,36 @@ func TestThePollenOfADarkLogOutlivesItsBlocksAndNewDisks(t *testing.T) {
 					w.Boot(relay)
 				}
 				w.pollenReaches(2*time.Minute, endedSize)
+			})
+		})
+	}
+}
+
+func TestThePollenOutlivesARestartWhenHalfOfTheAuditorsHaveALaterHead(t *testing.T) {
+	for _, auditors := range []int{2, 4} {
+		t.Run(fmt.Sprint(auditors, " auditors"), func(t *testing.T) {
+			simulate(t, func(t *testing.T) {
+				log := logOfSize(simlog.Tiles, endedSize)
+				w := newWorld(t, 3, auditors, directory.Timing{}, sim.Log{Log: log})
+				var isLast atomic.Bool
+				down := refusing(http.StatusServiceUnavailable, "", func(*http.Request) bool { return isLast.Load() })
+				w.Prepare = func(env *host.Env) {
+					if slices.Contains(w.auditors[auditors/2:], env.Self) {
+						env.LogClient.Transport = fronted{down(), env.LogClient.Transport}
+					}
+				}
+				w.BootAll()
+				w.pollenReaches(time.Minute, endedSize)
+				isLast.Store(true)
+				log.Grow(100)
+				time.Sleep(10 * time.Second)
+				log.Set(simlog.Dark)
+				for range 2 {
+					time.Sleep(30 * time.Second)
+					w.pollenReaches(0, endedSize)
+					w.BootAll()
+					w.pollenReaches(2*time.Minute, endedSize)
+				}
 			})
 		})
 	}
