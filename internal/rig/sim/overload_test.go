@@ -39,6 +39,8 @@ func newOverload(t *testing.T, relays, auditors int, verification time.Duration)
 		forking:    simlog.New(simlog.Config{Origin: "example.com/forking", Size: firstSize, KeepRequests: -1}),
 		processors: sim.Processors{}, random: rand.New(rand.NewPCG(1, 2)), size: 2_000_000, calm: float64(auditors) / verification.Seconds() / 16,
 	}
+	// A call that outlives its node, as a pledge's may, still sleeps in a processor's queue once all have stopped.
+	t.Cleanup(func() { time.Sleep(time.Hour) })
 	o.world = newWorld(t, relays, auditors, directory.Timing{}, sim.Log{Log: o.log}, sim.Log{Log: o.forking})
 	o.processors.Add(o.auditors, sim.Costs{Verification: verification, Message: 20 * time.Microsecond})
 	o.Prepare = o.processors.Prepare
