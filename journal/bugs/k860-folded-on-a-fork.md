@@ -9,7 +9,7 @@ It left the fork, and all were ready. The other two got new disks together, and 
 
 **Fix.** The retrial after leaving a branch forgets that, as a start does, and compares with the other homes at once.
 
-**Test.** `TestAnAuditorThatLeavesAForkTakesBackTheHeadsThatItFoldedOnIt` (sim). The original case passes on real processes.
+**Test.** `TestAnAuditorThatLeavesAForkTakesBackTheHeadsThatItFoldedOnIt` (sim). The original case passed on real processes in one run. Another, on busy cores, did not reach its trigger.
 
 **Cost.** One comparison with each fellow holder for each branch that is left.
 
