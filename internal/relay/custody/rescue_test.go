@@ -46,7 +46,7 @@ func TestOnlyTheHeirsOfARelayThatIsWalledInGetItsKeys(t *testing.T) {
 
 func TestAnHeirRescuesABacklogOfManyMessages(t *testing.T) {
 	simulateLease(t, 6, 12*time.Second, func(w *world) {
-		site := append(w.ring(first)[:2:2], first)
+		site := slices.Concat(w.ring(first)[:2], []string{first})
 		w.configure = func(env *host.Env) { env.Net = walledIn{env.Net, site, &w.noWayOut} }
 		w.start(site...)
 		time.Sleep(time.Minute)
