@@ -46,6 +46,15 @@ directory does not name. It asks around for all such evidence, and for one head 
 Auditors trust each other, so one now keeps another's piece that it cannot verify (`ledger/former.go`). It is verified, and shown, once the key is listed again. That costs the room of those pieces.
 `TestANewDiskGetsTheEvidenceUnderAKeyThatTheDirectoryHasLost` (sim) shows it. Its first form asked a cut-off auditor, which rightly answers nothing after such an edition. Its second passed without the fix, since blocks bring a piece for two hours.
 
-**Left.** Heads under a lost key go to no new disk, and rely on the guard above. The hashes of a log that the directory has lost altogether have no guard.
+## The hashes of a lost log
 
-**Expected to fail:** `TestTheHashesOfALogThatTheDirectoryHasLostOutliveNewDisksInTurn` (sim).
+With no key in the directory, a log has no mirror, so no new disk got its hashes, and nothing guarded them.
+
+**Fix.** An auditor that refills asks each fellow home for such logs, and copies their tiles and edges as it copies unhung ones (`mirror/lost.go`). They count only once the log is listed again, and they hang from a tip, which the pledge gives for a dark log.
+To copy the tip too was rejected: it might be off the new disk's own pledge.
+
+**Cost.** The method `mirror.lost`, one call for each refill, and one copy of those hashes from each fellow home.
+
+**Test.** `TestTheHashesOfALogThatTheDirectoryHasLostOutliveNewDisksInTurn` (sim). On real processes the loss showed with a log of 70,000 entries, and not with one of 3,000.
+
+**Left.** An edge that the pledge does not reach hangs only when the log answers. An auditor that has a tip of that log takes no other's hashes. Heads under a lost key go to no new disk, and rely on the guard above.

@@ -96,6 +96,8 @@ func TestTheHashesOfALogThatTheDirectoryHasLostOutliveNewDisksInTurn(t *testing.
 		w.amend(w.relays[0], func(spec *directory.Spec) { spec.Logs = logs })
 		w.awaitEdition()
 		w.Traffic(w.relays[:1], 10)
-		knownbug.Expect(t, "I6", w.missed(log, heads[1].Size()))
+		if err := w.missed(log, heads[1].Size()); err != nil {
+			t.Error(err)
+		}
 	})
 }

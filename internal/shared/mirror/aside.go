@@ -13,8 +13,10 @@ import (
 // The stored tiles hang from the tip's right edge. If an edition leaves an auditor unable to go on from
 // its tip, it sets that edge aside. Once the log has linked it to the next branch, the tiles hang again.
 
-func (m *Mirror) asides() []rightEdge {
-	data, _ := m.shelf.store.Get(m.shelf.key(kindAside))
+func (m *Mirror) asides() []rightEdge { return m.shelf.asides() }
+
+func (s shelf) asides() []rightEdge {
+	data, _ := s.store.Get(s.key(kindAside))
 	asides, _ := peer.Decode[[]rightEdge](data) // Having none is normal.
 	return asides
 }

@@ -79,6 +79,11 @@ func (r *Refiller) From(ctx context.Context, source string, all bool) error {
 			break
 		}
 	}
+	if all {
+		if err := s.copyLost(ctx, source); err != nil {
+			return err
+		}
+	}
 	return r.refillAll(ctx, source, all)
 }
 

@@ -61,6 +61,9 @@ type Set struct {
 	// refilled is set once the auditor has taken the hashes of the others.
 	refilled atomic.Bool
 
+	// keepingLost orders the writes of hashes that have no mirror.
+	keepingLost sync.Mutex
+
 	mu      sync.RWMutex
 	mirrors map[head.LogID]*Mirror
 	// archiveWaits is set once a relay has had an archive that this auditor could not take yet.
@@ -87,6 +90,7 @@ func NewSet(env host.Env, options Options) *Set {
 	GetHashes.Handle(env.Mux, s.serveHashes)
 	if options.Auditor {
 		getUnhung.Handle(env.ForAuditors(), s.serveUnhung)
+		listLost.Handle(env.ForAuditors(), s.serveLost)
 		ListCrumbs.Handle(env.ForAuditors(), s.serveCrumbs)
 		askOpinions.Handle(env.ForAuditors(), s.serveOpinions)
 		askOutlived.Handle(env.ForAuditors(), s.serveOutlived)

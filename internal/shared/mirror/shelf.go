@@ -30,6 +30,7 @@ const (
 	kindFolding   = 'F' // whether there were three auditors when that size was last reviewed
 	kindCompany   = 'c' // the auditors, and the branch's size when one last went
 	kindTraded    = 'T' // name: a relay whose archive this disk has
+	kindLost      = 'l' // name: an auditor whose hashes this disk has, of a log that the directory has lost
 	kindArchive   = 'A' // how far a relay's archive goes
 	kindUnbound   = 'u' // the auditor has left a branch, on which its pledge may be
 	kindFirsthand = 'f' // the size above which the branch is another auditor's word

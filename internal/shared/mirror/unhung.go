@@ -20,6 +20,8 @@ const unhungPerPage = pageHashes / tileWidth
 type unhungRequest struct {
 	Log  head.LogID
 	From []byte
+	// Lost asks for a log that the directory has lost, with the edge of its tip too.
+	Lost bool `cbor:",omitempty"`
 }
 
 type unhungPage struct {
@@ -32,6 +34,10 @@ type unhungPage struct {
 type storedTile struct{ Place, Data []byte }
 
 func (s *Set) serveUnhung(ctx context.Context, from string, request unhungRequest) (page unhungPage, err error) {
+	if request.Lost {
+		lost := shelf{s.env.Store, request.Log}
+		return s.pageOfTiles(ctx, from, lost, lost.allEdges(), request.From)
+	}
 	m, err := s.admit(ctx, from, request.Log)
 	if err != nil {
 		return page, err
@@ -40,8 +46,12 @@ func (s *Set) serveUnhung(ctx context.Context, from string, request unhungReques
 	if page.Edges = m.asides(); len(page.Edges) == 0 || m.hasBegun() && len(request.From) == 0 {
 		return unhungPage{}, nil
 	}
-	prefix := m.shelf.key(kindTile)
-	m.shelf.store.Scan(slices.Concat(prefix, request.From), kv.End(prefix), func(key, data []byte) bool {
+	return s.pageOfTiles(ctx, from, m.shelf, page.Edges, request.From)
+}
+
+func (s *Set) pageOfTiles(ctx context.Context, caller string, shelf shelf, edges []rightEdge, first []byte) (unhungPage, error) {
+	page, prefix := unhungPage{Edges: edges}, shelf.key(kindTile)
+	shelf.store.Scan(slices.Concat(prefix, first), kv.End(prefix), func(key, data []byte) bool {
 		if at := slices.Clone(key[len(prefix):]); len(page.Tiles) < unhungPerPage {
 			page.Tiles = append(page.Tiles, storedTile{at, slices.Clone(data)})
 		} else {
@@ -49,7 +59,7 @@ func (s *Set) serveUnhung(ctx context.Context, from string, request unhungReques
 		}
 		return page.Next == nil
 	})
-	return page, s.copiers.Wait(ctx, from, len(page.Tiles)/crumbsPerShare)
+	return page, s.copiers.Wait(ctx, caller, len(page.Tiles)/crumbsPerShare)
 }
 
 func (m *Mirror) copyUnhung(ctx context.Context, source string) error {
@@ -70,13 +80,17 @@ func (m *Mirror) copyUnhung(ctx context.Context, source string) error {
 	return nil
 }
 
-// keepUnhung overwrites no hash. A tile that differs from the stored one is kept as an ousted one is.
 func (m *Mirror) keepUnhung(page unhungPage) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.shelf.keepUnhung(page, func(at place) { m.branch.catalog.note(at, true) })
+}
+
+// keepUnhung overwrites no hash. A tile that differs from the stored one is kept as an ousted one is.
+func (s shelf) keepUnhung(page unhungPage, kept func(place)) {
 	if len(page.Edges) == 0 {
 		return
 	}
-	m.mu.Lock()
-	defer m.mu.Unlock()
 	var batch kv.Batch
 	for _, theirs := range page.Tiles {
 		t := decodeTile(theirs.Data)
@@ -85,23 +99,23 @@ func (m *Mirror) keepUnhung(page unhungPage) {
 			continue
 		}
 		at := placeEnding(theirs.Place)
-		data, _ := m.shelf.tile(at)
+		data, _ := s.tile(at)
 		own := decodeTile(data)
 		if stored, held := own.get(rootNode); held && stored != root {
-			batch.Set(m.shelf.key(kindOusted, root[:]), theirs.Data)
+			batch.Set(s.key(kindOusted, root[:]), theirs.Data)
 			continue
 		} else if held {
 			t.refine(own)
 		}
-		batch.Set(m.shelf.tileKey(at), t.encode())
-		m.branch.catalog.note(at, true)
+		batch.Set(s.tileKey(at), t.encode())
+		kept(at)
 	}
-	edges := m.asides()
+	edges := s.asides()
 	for _, edge := range page.Edges {
 		if !slices.ContainsFunc(edges, edge.equal) {
 			edges = append(edges, edge)
 		}
 	}
-	batch.Set(m.shelf.key(kindAside), peer.Encode(edges))
-	m.shelf.store.Write(&batch)
+	batch.Set(s.key(kindAside), peer.Encode(edges))
+	s.store.Write(&batch)
 }
