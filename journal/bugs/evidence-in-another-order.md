@@ -43,8 +43,10 @@ A test that forces such pairings showed four faults. Each of its cases failed 10
 
 **Cost.** Three or more heads of one size can end with a piece more than they need. Such pieces use only the first half of the room.
 
-**Limits.** Past 2,048 pieces of a log the order still matters. A piece may come back with another second head; the former one then gets its own, unless it is consistent.
+**Limits.** A piece may come back with another second head; the former one then gets its own, unless it is consistent.
 
-**Expected to fail,** for the order past 2,048: `TestWhoeverHasReadALongListHasAsManyPieces` (ledger). To lift that bound would let several peers' lists together fill the room that is kept for the next fork.
+Past 2,048 pieces of a log, a node takes such pieces only from an auditor, and only while it has none that the auditor's page of keys lacks. So it ends with no less room than that auditor has.
+Otherwise the order still matters there. To lift the bound altogether would let several peers' lists together fill the room that is kept for the next fork.
+`TestWhoeverHasReadALongListHasAsManyPieces` (ledger) checks the first, and is expected to fail for a node with a piece of its own. It was not run on real processes.
 
 **Tests.** `TestWhoeverHasReadAPeersListHasAsManyPieces` (ledger), `TestANewDiskThatPairsRivalsAnotherWayIsReadyOnlyWithAsMuchEvidence` (sim).

@@ -28,6 +28,8 @@ type Piece struct {
 	Time int64
 	// Among has the keys of a peer's evidence, if the piece is copied from there.
 	Among map[feed.Key]bool
+	// OfAuditor is set if that peer is one.
+	OfAuditor bool
 }
 
 // Entry gives p as it travels and is stored.
@@ -157,11 +159,24 @@ func (f *forks) isNews(e evidence.Evidence, off [2]bool) (news bool) {
 // arrival, and this does not: a node that has read a peer's list has at least as many pieces.
 func (f *forks) lacks(p Piece) bool {
 	pair := p.Heads()
-	if p.IsOutsized() || !p.Among[keyOf(p.Evidence)] || f.isTaken(pair[0]) || len(f.accused) >= MaxEvidence/2 {
+	if p.IsOutsized() || !p.Among[keyOf(p.Evidence)] || f.isTaken(pair[0]) || len(f.accused) >= MaxEvidence {
+		return false
+	}
+	// The second half of the room is for new forks. A part of an auditor's list leaves them no less than that has.
+	if len(f.accused) >= MaxEvidence/2 && (!p.OfAuditor || !f.isPartOf(p.Among)) {
 		return false
 	}
 	// The same two heads the other way round stand for p, unless they stand for another of the peer's.
 	return !f.hasTurned(pair) || p.Among[entry.EvidenceKey(pair[1])]
+}
+
+func (f *forks) isPartOf(list map[feed.Key]bool) bool {
+	for key := range f.keys {
+		if !list[key] {
+			return false
+		}
+	}
+	return true
 }
 
 func (f *forks) hasTurned(pair [2]head.Head) bool {

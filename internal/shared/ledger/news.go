@@ -74,7 +74,7 @@ func (l *Ledger) sinkFor(take func(News)) func(feed.Delivery) error {
 		}
 		if d.Author != "" || !l.CaughtUp() {
 			for i := range news.Evidence {
-				news.Evidence[i].Among = d.Evidence
+				news.Evidence[i].Among, news.Evidence[i].OfAuditor = d.Evidence, d.Author != ""
 			}
 		}
 		for _, e := range skipped {

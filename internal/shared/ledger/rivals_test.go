@@ -111,9 +111,23 @@ func TestWhoeverHasReadALongListHasAsManyPieces(t *testing.T) {
 		keys[keyOf(p.Evidence)], pieces[i].Among = true, keys
 	}
 	slices.Reverse(pieces)
-	var symptom error
-	if offer(&own); len(own.pins) < len(peers.pins) {
-		symptom = fmt.Errorf("%d pieces, where the peer has %d", len(own.pins), len(peers.pins))
+	if offer(&own); len(own.pins) >= len(peers.pins) {
+		t.Error("a relay's list takes the room that is kept for new forks")
 	}
-	knownbug.Expect(t, "K145", symptom)
+	for i := range pieces {
+		pieces[i].OfAuditor = true
+	}
+	own = newForks()
+	if offer(&own); len(own.pins) < len(peers.pins) {
+		t.Errorf("%d pieces, where the auditor has %d", len(own.pins), len(peers.pins))
+	}
+	t.Run("with a piece of its own", func(t *testing.T) {
+		own = newForks()
+		own.add(pinOf(pieceOf(signed(MaxEvidence, 1), signed(MaxEvidence, 2)).Evidence, off))
+		var symptom error
+		if offer(&own); len(own.pins) <= len(peers.pins) {
+			symptom = fmt.Errorf("%d pieces beside its own, where the auditor has %d", len(own.pins)-1, len(peers.pins))
+		}
+		knownbug.Expect(t, "K145", symptom)
+	})
 }
