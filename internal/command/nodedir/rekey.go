@@ -45,6 +45,9 @@ func (f *Folder) AddKey(key ed25519.PrivateKey, role directory.Role) error {
 // KeysFor gives the key that the node's entry names, and the one that it has replaced, if any.
 func (f *Folder) KeysFor(self directory.Node) (key, old ed25519.PrivateKey) {
 	if f.OldKey != nil && self.Key.Equal(f.OldKey.Public()) {
+		if self.OldKey.Equal(f.Key.Public()) { // The keeper has undone the change, with an overlap.
+			return f.OldKey, f.Key
+		}
 		return f.OldKey, nil
 	}
 	return f.Key, f.OldKey
