@@ -15,6 +15,11 @@ That alone left a crowded custodian unready after a restart, because the greetin
 Not resealing at all: it changes which parcel a head relies on, and was too large a change to check.
 
 **What is left.** The successors may be at other custodians than the stand-in, or at just f+1 where it had more. The heads can then still be opened without the owner's disk, but may have fewer copies until the next epoch.
+`TestACustodianThatReturnsKeepsItsStandInUntilItHasTheNext` (custody) is expected to fail: of two custodians that are up in turn, the one that returns drops its stand-in before it has the next.
+
+A rule that keeps a stand-in while one of its holders lacks the successors was built. It ended that symptom, and the other two tests of stand-ins passed. It was backed out, since it has the pile-up named above.
+To count only holders that are down should bound that. That variant was not built.
+
 Owners of earlier releases keep the old rule.
 
 **Cost.** While short of custodians, an owner keeps the stand-ins that a custodian has beside the latest ones. A crowded custodian's share for that owner stays nearly full. No format or message changes.

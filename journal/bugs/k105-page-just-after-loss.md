@@ -14,7 +14,8 @@ A wiped holder takes the contents from its neighbours whenever no auditor gives 
 **Still open.** Custody frees a head on the word of a holder that does not know that it lacks the page:
 
 - its neighbours and auditors have all lost the contents too, while a relay further off has them (by reading);
-- the page is damaged, and scrubbing has yet to find that (K171). A holder could only rule that out by reading the page after each hand-in. Naming the page shows where the client's head is, and reading all takes gigabytes. Sending every such head up would end it, and the almanac with it. That was not tried.
+- the page is damaged, and scrubbing has yet to find that (K171). No check can rule that out, since the damage may come just after it, and reading the page on a hand-in would show where the client's head is.
+  Sending every such head up would end the almanac, and still leave the head on disks whose damage nobody has found yet. That was not tried.
 
 **Tests.** `TestNoHeadIsAcknowledgedFromAPageJustAfterItsHoldersAreLost` and `TestAHolderThatIsWipedWithAllAuditorsGetsItsPages` (sim), `TestAHeadFromAPageGoesUpUnlessItsHoldersAreHeardAgain` (relay).
 Marked for K171: `TestCustodyFreesNoHeadOnTheWordOfHoldersWithADamagedPage` (sim).

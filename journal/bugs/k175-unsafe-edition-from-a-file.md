@@ -10,7 +10,11 @@
 
 **What was rejected.** Checking every file: that refuses a forced edition, and several safe ones that come as one.
 
-**What is left.** A node that is itself no further than the backup takes the file, and its peers take it from there, as after `push --force`. `sign` works offline, so it still assumes that all nodes are up and ready. Neither has a test.
+**What is left.** A node that is itself no further than the backup takes the file, and its peers take it from there. `TestAnEditionFromAnOldBackupIsNotTakenFromAPeer` (nodedir) is expected to fail.
+A peer cannot tell that from a `push --force` to that node: it gets the same signed bytes, and nobody signs the force. To refuse both would leave every forced edition at one node, which cannot go back to a lower serial.
+So a fix needs a signed record of the force, which is a new format. It was not built.
+
+`sign` works offline, so it cannot know whether all nodes are up and ready. That has no test.
 
 **Cost.** Under 2 KB in the whole edition, and nothing in the clients' short form.
 

@@ -8,7 +8,8 @@
 
 **Fix.** For a retired log, an auditor takes all that hangs from its branch, and waits 10 s for the rest. It still waits without a limit if it has no branch, or if nothing of an answer hangs from it. The `problem` names `retired` as the remedy.
 
-**What is left.** A successor has the last hashes of one auditor only. A head that was proven and folded among another's last hashes alone loses its root when that auditor leaves, and its rivals stay unresolved. Keeping several last tips has not been tried.
+**What is left.** A successor has the last hashes of one auditor only. No fix can put the others' on its branch: the log never linked those tips, so they may be forks of each other. It would take a mirror with several branches, which was not tried.
+A simulation gave three auditors new disks and then successors. In two of three runs one last tip's root was at no auditor, but a rival of each tip was still proven in all three. The loss of a client's folded head among those last hashes is known by reading only.
 
 **Cost.** A log that is down and not retired still holds up a change of auditors.
 
