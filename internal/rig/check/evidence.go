@@ -28,26 +28,3 @@ func (f *facts) checkEvidence() Verdict {
 	}
 	return v
 }
-
-// checkVerdicts compares what auditors say of heads with what the rig knows.
-// Where the log split the nodes, either branch may be the one that an auditor follows.
-func (f *facts) checkVerdicts() Verdict {
-	v := newVerdict("verdicts agree with what the log did")
-	for _, s := range f.Sightings {
-		if s.Verdict == "" || s.Verdict == "unresolved" || !f.honest(s.Node) {
-			continue
-		}
-		for _, ref := range s.Refs {
-			h := f.open(ref).head
-			if h == nil || h.log.split {
-				continue
-			}
-			truth, provisional := "consistent", "linked"
-			if h.offBranch {
-				truth, provisional = "conflicting", "contested"
-			}
-			v.require(s.Verdict == truth || s.Verdict == provisional, "%s calls %v %s, but it is %s", s.Node, h, s.Verdict, truth)
-		}
-	}
-	return v
-}

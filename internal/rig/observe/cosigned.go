@@ -74,7 +74,7 @@ func sample[T any](w *watcher, items []T) (picked []T) {
 }
 
 func (w *watcher) noteCosigned(note []byte) {
-	c := record.Cosigned{Node: w.node.Name, Note: w.record.Ref(note)}
+	c := record.Cosigned{Node: w.node.Name, Note: w.record.Ref(note), At: time.Now()}
 	if c.Note == 0 || w.cosigned[c.Note] {
 		return
 	}

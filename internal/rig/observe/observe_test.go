@@ -29,6 +29,7 @@ type fakeNode struct {
 	feed, folded []string
 	forks        []int
 	pollen       string
+	verdict      string
 	delay        time.Duration
 	requests     int
 	down         bool
@@ -47,7 +48,7 @@ func (n *fakeNode) RoundTrip(r *http.Request) (*http.Response, error) {
 	list := func(notes []string) {
 		var heads []map[string]string
 		for _, note := range notes {
-			heads = append(heads, map[string]string{"checkpoint": note})
+			heads = append(heads, map[string]string{"checkpoint": note, "verdict": n.verdict})
 		}
 		answer["heads"] = heads
 	}
@@ -106,6 +107,23 @@ func sightingsOf(r *record.Record, node string, via record.Via, data string) (fo
 		}
 	}
 	return found
+}
+
+func TestTheSweepRecordsAVerdictThatIsStillProvisional(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		note := string(simlog.New(simlog.Config{Origin: "log.test"}).Sign(1).Note)
+		node := &fakeNode{feed: []string{note}, verdict: "linked"}
+		r := recorded(t, func(w *record.Writer) {
+			o := observe.New(w, observe.Config{Client: &http.Client{Transport: node}, Nodes: []record.Node{{Name: "auditor", Role: record.Auditor, URL: "http://node.test"}}})
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			o.Run(ctx)
+			o.Sweep(t.Context())
+		})
+		if s := sightingsOf(r, "auditor", record.ViaFeed, note); len(s) != 2 || s[1].Verdict != "linked" || s[1].At.Sub(s[0].At) < 59*time.Second {
+			t.Errorf("got %v, want the first sighting and the sweep's", s)
+		}
+	})
 }
 
 func TestObserverSeesEachThingOnceAndSoon(t *testing.T) {
@@ -222,7 +240,10 @@ func TestPollenIsRecordedBareAndSampledWhole(t *testing.T) {
 			}
 		}
 		want := record.Cosigned{Node: "relay", Note: record.RefOf([]byte(second + cosignature + mark)), OffBranch: true}
-		if !slices.Equal(r.Cosigned, []record.Cosigned{want}) {
+		if len(r.Cosigned) > 0 {
+			want.At = r.Cosigned[0].At
+		}
+		if !slices.Equal(r.Cosigned, []record.Cosigned{want}) || want.At.IsZero() {
 			t.Errorf("sampled %v, want %v", r.Cosigned, want)
 		}
 	})

@@ -135,7 +135,7 @@ func (w *watcher) thinned(p page) page {
 }
 
 // note records those of items that the node has not shown in this way before,
-// and returns how many they were.
+// and returns how many they were. A provisional verdict is recorded each time, since it must end.
 func (w *watcher) note(via record.Via, verdict string, items [][]byte) int {
 	s := record.Sighting{Node: w.node.Name, At: time.Now(), Via: via, Verdict: verdict}
 	w.mu.Lock()
@@ -145,7 +145,7 @@ func (w *watcher) note(via record.Via, verdict string, items [][]byte) int {
 		w.seen[key] = map[record.Ref]bool{}
 	}
 	for _, item := range items {
-		if ref := w.record.Ref(item); !w.seen[key][ref] {
+		if ref := w.record.Ref(item); !w.seen[key][ref] || verdict == "linked" || verdict == "contested" {
 			w.seen[key][ref] = true
 			if via == record.ViaFeed && w.places[ref] == "" {
 				w.places[ref] = placeOf(item)

@@ -319,6 +319,7 @@ type Sighting struct {
 type Cosigned struct {
 	Node string
 	Note Ref
+	At   time.Time `json:",omitzero"` // it was served no later
 	// OffBranch is set if the rig knows that the honest log never had this tree.
 	OffBranch bool `json:",omitempty"`
 }
