@@ -220,53 +220,80 @@ func TestRetryStillMixesTheHead(t *testing.T) {
 // A log probes a relay with heads that someone has handed in, and with their twins that nobody has.
 // Each head draws its own way, and ways differ by beats, so one pair would say little.
 func TestAProbeLearnsNothingFromAnswersOrTickets(t *testing.T) {
-	const pairs = 24
-	waits := func(got api.Collected) bool { return got.State == api.Waiting }
 	for _, state := range []string{"pending", "receipted"} {
-		inWorld(t, roomyBudget, func(t *testing.T, w *world) {
-			var seen, unseen []head.Head
-			for n := range pairs {
-				at := time.Now().AddDate(0, 0, -90-2*n)
-				seen, unseen = append(seen, w.open(w.log.SignAt(oldSize, at))), append(unseen, w.open(w.log.SignAt(oldSize, at.Add(-24*time.Hour))))
-			}
-			if _, ticket := w.handIn(seen...); state == "receipted" {
-				w.crowd()
-				w.within(30*time.Second, "the heads have receipts", func() bool { return !slices.ContainsFunc(w.collect(ticket), waits) })
-			}
-			probe := func(heads []head.Head) (answer []api.Result, ticket string, charged int) {
-				before := w.door.mix.Bytes()
-				answer, ticket = w.handIn(heads...)
-				return answer, ticket, w.door.mix.Bytes() - before
-			}
-			time.Sleep(1500 * time.Millisecond)
-			answer, ticket, charged := probe(seen)
-			twinsAnswer, twinsTicket, twinsCharged := probe(unseen)
-			if !reflect.DeepEqual(answer, twinsAnswer) || len(ticket) != len(twinsTicket) || charged != twinsCharged {
-				t.Errorf("%s: %+v for %d bytes; unseen: %+v for %d", state, answer, charged, twinsAnswer, twinsCharged)
-			}
-			time.Sleep(time.Minute)
-			waiting := func(ticket string) int { return pairs - len(slices.DeleteFunc(w.collect(ticket), waits)) }
-			if got := waiting(ticket); got != pairs {
-				t.Errorf("%s: with no crowd since, only %d heads of the probe wait", state, got)
-			}
-			w.crowd()
-			var lead, apart time.Duration
-			for end := time.Now().Add(30 * time.Second); waiting(ticket)+waiting(twinsTicket) > 0; time.Sleep(runner.Beat / 4) {
-				if time.Now().After(end) {
-					t.Fatalf("%s: %d heads still wait, and %d twins", state, waiting(ticket), waiting(twinsTicket))
-				}
-				lead += time.Duration(waiting(twinsTicket)-waiting(ticket)) * runner.Beat / 4 / pairs
-				if (waiting(ticket) == 0) != (waiting(twinsTicket) == 0) {
-					apart += runner.Beat / 4
-				}
-			}
-			if lead.Abs() > runner.Beat || apart > 8*runner.Beat {
-				t.Errorf("%s: the heads end %v before their twins on average, and the last of each are %v apart", state, lead, apart)
-			}
-			if got, twins := w.collect(ticket), w.collect(twinsTicket); !reflect.DeepEqual(got, twins) {
-				t.Errorf("%s: the ticket has %+v, and its twin %+v", state, got, twins)
-			}
-		})
+		for _, atOnce := range []int{1, probedPairs} {
+			t.Run(fmt.Sprint(state, "/", atOnce), func(t *testing.T) {
+				inWorld(t, roomyBudget, func(t *testing.T, w *world) { w.probeWithTwins(state == "receipted", atOnce) })
+			})
+		}
+	}
+}
+
+const probedPairs = 24
+
+// A probe is what one client has learned by handing in heads.
+type probe struct {
+	answers []api.Result
+	tickets []string
+	charged int
+}
+
+func (w *world) probe(heads []head.Head, atOnce int) (p probe) {
+	client, before := address(int(w.clients.Add(1))), w.door.mix.Bytes()
+	for part := range slices.Chunk(heads, atOnce) {
+		answers, ticket := w.door.Admit(w.t.Context(), intake.HandIn{Client: client, Heads: part, Pollen: w.door.Pollen()})
+		p.answers, p.tickets = append(p.answers, answers...), append(p.tickets, ticket)
+	}
+	p.charged = w.door.mix.Bytes() - before
+	return p
+}
+
+func (w *world) collectAll(p probe) (got []api.Collected) {
+	for _, ticket := range p.tickets {
+		got = append(got, w.collect(ticket)...)
+	}
+	return got
+}
+
+func (w *world) waiting(p probe) int {
+	return len(slices.DeleteFunc(w.collectAll(p), func(got api.Collected) bool { return got.State != api.Waiting }))
+}
+
+func (w *world) probeWithTwins(receipted bool, atOnce int) {
+	var seen, unseen []head.Head
+	for n := range probedPairs {
+		at := time.Now().AddDate(0, 0, -90-2*n)
+		seen, unseen = append(seen, w.open(w.log.SignAt(oldSize, at))), append(unseen, w.open(w.log.SignAt(oldSize, at.Add(-24*time.Hour))))
+	}
+	if victim := w.probe(seen, atOnce); receipted {
+		w.crowd()
+		w.within(30*time.Second, "the heads have receipts", func() bool { return w.waiting(victim) == 0 })
+	}
+	time.Sleep(1500 * time.Millisecond)
+	heads, twins := w.probe(seen, atOnce), w.probe(unseen, atOnce)
+	if !reflect.DeepEqual(heads.answers, twins.answers) || len(heads.tickets[0]) != len(twins.tickets[0]) || heads.charged != twins.charged {
+		w.t.Errorf("got %+v; unseen: %+v", heads, twins)
+	}
+	time.Sleep(time.Minute)
+	if got := w.waiting(heads); got != probedPairs {
+		w.t.Errorf("with no crowd since, only %d heads of the probe wait", got)
+	}
+	w.crowd()
+	var lead, apart time.Duration
+	for end := time.Now().Add(30 * time.Second); w.waiting(heads)+w.waiting(twins) > 0; time.Sleep(runner.Beat / 4) {
+		if time.Now().After(end) {
+			w.t.Fatalf("%d heads still wait, and %d twins", w.waiting(heads), w.waiting(twins))
+		}
+		lead += time.Duration(w.waiting(twins)-w.waiting(heads)) * runner.Beat / 4 / probedPairs
+		if (w.waiting(heads) == 0) != (w.waiting(twins) == 0) {
+			apart += runner.Beat / 4
+		}
+	}
+	if lead.Abs() > runner.Beat || apart > 8*runner.Beat {
+		w.t.Errorf("the heads end %v before their twins on average, and the last of each are %v apart", lead, apart)
+	}
+	if got, want := w.collectAll(heads), w.collectAll(twins); !reflect.DeepEqual(got, want) {
+		w.t.Errorf("the tickets have %+v, and their twins %+v", got, want)
 	}
 }
 
