@@ -2,11 +2,13 @@ package relay
 
 import (
 	"context"
+	"errors"
 	"net/netip"
 	"testing"
 	"time"
 
 	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/relay/intake"
 	"keelstone.example/treepollen/internal/shared/api"
 )
@@ -75,5 +77,20 @@ func TestAHandInThatGotRetryLeavesNoTraceAtItsAddress(t *testing.T) {
 			t.Fatalf("a head without copies got %q and the ticket %q", results[0].Status, ticket)
 		}
 		w.wantNoTrace(in)
+	})
+}
+
+// So does a client of the first release.
+func TestAClientThatIgnoresTicketsGetsItsOldHeadProven(t *testing.T) {
+	inWorld(t, roomyBudget, func(t *testing.T, w *world) {
+		old, symptom := w.old(oldSize), errors.New("five rounds bring no proof, so the client keeps the head")
+		for range 5 {
+			if proven, _ := w.isProvenTo(address(0), old); proven {
+				symptom = nil
+			}
+			w.crowd()
+			time.Sleep(10 * time.Second)
+		}
+		knownbug.Expect(t, "M1", symptom)
 	})
 }

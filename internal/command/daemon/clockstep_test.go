@@ -11,6 +11,7 @@ import (
 	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/host"
 	"keelstone.example/treepollen/internal/machine/host/hosttest"
+	"keelstone.example/treepollen/internal/machine/knownbug"
 )
 
 func TestANodeStartsAnewOnlyForAStepThatLastsAndThatOtherMachinesShare(t *testing.T) {
@@ -55,4 +56,36 @@ func TestANodeStartsAnewOnlyForAStepThatLastsAndThatOtherMachinesShare(t *testin
 			})
 		})
 	}
+}
+
+// watchBesideAuditors runs a relay's watch for a time, on a machine whose clock has stepped like those of three auditors.
+func watchBesideAuditors(t *testing.T, span time.Duration, machine func() time.Time) (follows bool) {
+	cluster := hosttest.New(t, 3, 3)
+	var watch stepWatch
+	for _, name := range []string{"auditor-0", "auditor-1", "auditor-2", "relay-0"} {
+		cluster.Start(name, func(env host.Env) func(context.Context) { watch = watchSteps(env, machine); return nil })
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), span)
+	defer cancel()
+	return errors.Is(watch.awaitCorrection(ctx), errClockCorrected)
+}
+
+func TestACorrectedClockIsFollowedInTenMinutes(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		var symptom error
+		if !watchBesideAuditors(t, 10*time.Minute, func() time.Time { return clock.Now().Add(time.Hour) }) {
+			symptom = errors.New("the node is still an hour behind all machines")
+		}
+		knownbug.Expect(t, "K54", symptom)
+	})
+}
+
+func TestAWildStepThatAuditorsShareForAnHourIsNotFollowed(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		var symptom error
+		if watchBesideAuditors(t, time.Hour, func() time.Time { return clock.Now().AddDate(10, 0, 0) }) {
+			symptom = errors.New("the node starts anew ten years ahead")
+		}
+		knownbug.Expect(t, "K54", symptom)
+	})
 }

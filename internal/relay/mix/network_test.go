@@ -66,6 +66,8 @@ type network struct {
 	mixes []*Mix
 
 	allDone atomic.Bool
+	// forked, if set, is the one tree that conflicts with the relays' mirrors.
+	forked atomic.Pointer[head.Tree]
 
 	mu sync.Mutex
 	// upstream, if set, replaces the view that every auditor is in touch.
@@ -123,7 +125,7 @@ func (n *network) startRelay(i int) {
 			Done:      n.isDone,
 			Waits:     func(head.Head) bool { return true },
 			Nearing:   func(head.Head) bool { return false },
-			Conflicts: func(head.LogID, head.Tree) bool { return false },
+			Conflicts: func(_ head.LogID, tree head.Tree) bool { return n.forked.Load() != nil && *n.forked.Load() == tree },
 			Receipted: func(e Entry, _ receipt.Receipt) { n.locked(func() { n.receipts[e.Head.ID()]++ }) },
 			Upstream: func() (auditors, relays []string) {
 				n.locked(func() {

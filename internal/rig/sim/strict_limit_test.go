@@ -2,6 +2,7 @@ package sim_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"sync/atomic"
 	"testing"
@@ -9,6 +10,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/rig/sim"
 	"keelstone.example/treepollen/internal/rig/simlog"
 	"keelstone.example/treepollen/internal/shared/api"
@@ -38,7 +40,11 @@ func TestALogThatAllowsAllAuditorsOneRequestASecondHasItsHeadsJudged(t *testing.
 					for _, h := range heads {
 						w.allFind(time.Until(end), h, api.Consistent)
 					}
-					t.Log("all", time.Since(began).Seconds())
+					var symptom error
+					if took := time.Since(began); took > 41*time.Second { // The first release's longest.
+						symptom = fmt.Errorf("the heads are judged after %v", took)
+					}
+					knownbug.Allow(t, "K82", symptom)
 				})
 			})
 		}
@@ -62,5 +68,27 @@ func TestAPolledHeadWhoseProofComesAfterTheNextHeadBecomesCommon(t *testing.T) {
 		time.Sleep(30 * time.Second)
 		proven.Store(late.Size)
 		w.pollenReaches(2*time.Minute, late.Size)
+	})
+}
+
+// Before refused polls were paced, about a ninth of the samples showed one.
+func TestALogThatRefusesSomeRequestsSeldomShowsAPollError(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		const samples = 900
+		w, _ := oldWorld(t, 3, 1, simlog.RFC6962)
+		var refuses atomic.Bool
+		w.behind(refusing(http.StatusTooManyRequests, "", func(*http.Request) bool { return refuses.Load() && rand.N(10) < 6 })).BootAll()
+		refuses.Store(true)
+		failed := 0
+		for range samples {
+			if time.Sleep(time.Second); w.logStatus(w.auditors[0]).PollError != "" {
+				failed++
+			}
+		}
+		var symptom error
+		if failed > samples/4 {
+			symptom = fmt.Errorf("%d of %d samples of the status have a poll_error", failed, samples)
+		}
+		knownbug.Expect(t, "K288", symptom)
 	})
 }

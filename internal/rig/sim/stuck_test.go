@@ -1,6 +1,9 @@
 package sim_test
 
 import (
+	"bytes"
+	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -11,6 +14,8 @@ import (
 
 	"keelstone.example/treepollen/internal/machine/bubble"
 	"keelstone.example/treepollen/internal/machine/host"
+	"keelstone.example/treepollen/internal/machine/knownbug"
+	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/relay/mix"
 	"keelstone.example/treepollen/internal/rig/simlog"
 	"keelstone.example/treepollen/internal/shared/api"
@@ -160,4 +165,43 @@ func shownInOutage(t *testing.T, clients int, begin func(*world, *atomic.Bool)) 
 		lines = append(lines, fmt.Sprintln(name, s.Ready, s.Quiet, s.Stuck, s.Trouble()))
 	}
 	return lines
+}
+
+// narrow loses the frames that have a text in them, as a link may lose all large packets.
+type narrow struct {
+	peer.Network
+	text []byte
+}
+
+func (n narrow) Open(ctx context.Context, to, name string, accept peer.Accept) (*peer.Stream, error) {
+	return n.Network.Open(ctx, to, name, func(s *peer.Stream) (peer.Receive, error) {
+		s.Filter(func(message []byte) []byte {
+			if name == runner.StreamName && bytes.Contains(message, n.text) {
+				s.Close(errors.New("timed out"))
+				return nil
+			}
+			return message
+		})
+		return accept(s)
+	})
+}
+
+func TestARelayWhoseOwnHeadsAreStuckShowsOnThePublicPages(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w, log := oldWorld(t, 3, 1, simlog.Tiles)
+		fork, name := oldFork(log, 5000), w.relays[0]
+		w.Prepare = func(env *host.Env) { env.Net = narrow{env.Net, []byte(fork.Root.String())} }
+		w.BootAll()
+		w.Traffic(w.relays, 5)
+		w.mustGive(name, fork)
+		time.Sleep(6 * time.Minute)
+		if w.Verdict(w.auditors[0], w.Open(fork.Note)) != "" || w.Node(name).Relay.PrivateStatus().Stuck != api.NoReceipts {
+			t.Fatal("the head is not stuck, or its relay's operator is not told")
+		}
+		var symptom error
+		if len(w.Status(name).Warnings(time.Now()))+len(w.Status(w.auditors[0]).Warnings(time.Now())) == 0 {
+			symptom = errors.New("neither the relay nor the auditor warns anyone")
+		}
+		knownbug.Expect(t, "K76", symptom)
+	})
 }
