@@ -54,6 +54,6 @@ The three loosened rules of `surge`, the three of the outside check, whose progr
 ## Changed since, because they failed by chance
 
 `TestAProbeLearnsNothingFromAnswersOrTickets` compared one pair of heads, whose random ways differed by over two beats in one run of 150. It now compares 24 pairs.
-A second reader planted delays, and found that form blind to 125 ms for all twins, and to 1 s for one. So the mean must now be within one beat, and the last heads within eight. The planted delays were not run again.
+A second reader planted delays, and found that form blind to 125 ms for all twins, and to 1 s for one. So the mean must now be within one beat, and the last heads within eight. It also hands them in one by one, and [sees every planted leak](bugs/k841-probe-blind-to-lone-heads.md) that the one pair saw.
 
 `TestSurvivesHonestQuirks` has a mark for [K225](bugs/k225-hashes-late-under-all-quirks.md) in one case.

@@ -41,7 +41,9 @@ func (f *facts) checkVerdicts() Verdict {
 // owesFinalVerdict is false only while the checkpoint may stand below h at this auditor, and the log can be asked for a link.
 func (f *facts) owesFinalVerdict(auditor string, h *head, at time.Time) bool {
 	return h.log.Unpolled || slices.ContainsFunc(f.Cosigned, func(c record.Cosigned) bool {
-		if c.Node != auditor || at.Sub(c.At) < reviewTime {
+		// A head that only its client had is judged on arrival, if the tip has passed it by then.
+		cameLater := h.private && len(h.outcomes) > 0 && h.outcomes[0].Sent.After(c.At)
+		if c.Node != auditor || at.Sub(c.At) < reviewTime && !cameLater {
 			return false
 		}
 		tip := f.open(c.Note).head

@@ -44,6 +44,12 @@ func TestAVerdictIsProvisionalOnlyAboveWhatItsAuditorHasCosigned(t *testing.T) {
 		{"passed by another", nil, says("linked", false, "auditor-2", logSize, late)},
 		{"a fork linked", wrong, says("linked", true, "auditor-1", 149, 0)},
 		{"an honest head contested", wrong, says("contested", false, "auditor-1", 149, 0)},
+		{"a fork that came after it", wrong, func(r *run) {
+			r.Cosigned(record.Cosigned{Node: "auditor-1", At: r.now, Note: r.Ref(cosign(r.log.Head().Note, "auditor-1"))})
+			r.wait(time.Second)
+			says("contested", true, "auditor-1", logSize, 0)(r)
+		}},
+		{"a fork that came before it", nil, says("contested", true, "auditor-1", logSize, time.Second)},
 		{"of a log that nobody can ask", wrong, func(r *run) {
 			head := r.otherLog(record.Log{Unpolled: true, Withholds: true})
 			r.publish(head)
