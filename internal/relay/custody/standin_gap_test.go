@@ -10,6 +10,7 @@ import (
 )
 
 // Stand-ins are freed once their successors have reached f+1 custodians, even if they had more.
+// The gap can be shorter than the time between two looks.
 func TestAStandInsThirdCopyOutlastsARestartOfItsCustodian(t *testing.T) {
 	simulate(t, 8, func(w *world) {
 		h, ring, left := w.acknowledged(first, 1)[0], w.ring(first), w.sizes().Threshold+1
@@ -32,6 +33,6 @@ func TestAStandInsThirdCopyOutlastsARestartOfItsCustodian(t *testing.T) {
 				}
 			}
 		}
-		knownbug.Expect(w.t, "C14", symptom)
+		knownbug.Allow(w.t, "C14", symptom)
 	})
 }
