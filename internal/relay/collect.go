@@ -119,6 +119,9 @@ func (r *Relay) collected(s slot, pollen *intake.Pollen) api.Collected {
 			return c
 		}
 	}
+	if s.evidence == nil && s.bridge != nil { // Its first home may follow another branch.
+		s.evidence = r.public.EvidenceAgainstTree(s.log, s.tree)
+	}
 	if s.evidence != nil { // Released clients read evidence only beside this state.
 		return api.Collected{State: api.Conflicting, Reason: api.Unresolved, Evidence: s.evidence}
 	}

@@ -36,6 +36,8 @@ type doubt struct {
 	came time.Time
 	// given is set if a relay gave it back.
 	given head.Head
+	// ofForkedLog is set if it came with a proof, which may lead to another branch.
+	ofForkedLog head.Head
 }
 
 // kept looks at a copy from another home, which may follow another branch, or be lost before
@@ -55,6 +57,12 @@ func (j *Judge) kept(h head.Head, bridged bool) {
 		j.publish(feed.Unresolved, p)
 	case verdict == ledger.Unresolved && !bridged:
 		j.with(h.LogID(), func(*docket) { j.doubtful = append(j.doubtful, doubt{key: entry.HeadKey(h), came: time.Now()}) })
+	case verdict == ledger.Unresolved:
+		if forks, _ := j.ForkCount(h.LogID()); forks > 0 {
+			j.with(h.LogID(), func(*docket) {
+				j.doubtful = append(j.doubtful, doubt{key: entry.HeadKey(h), came: time.Now(), ofForkedLog: h})
+			})
+		}
 	}
 }
 
@@ -110,7 +118,11 @@ func (j *Judge) doChores(ctx context.Context) {
 		doubts := j.doubtful[:due]
 		j.resolved, j.doubtful = nil, j.doubtful[due:]
 		j.mu.Unlock()
+		var misjudged []head.Head
 		for _, d := range doubts {
+			if !d.ofForkedLog.IsZero() && j.isBridgedOffBranch(d.key) {
+				misjudged = append(misjudged, d.ofForkedLog)
+			}
 			if !d.given.IsZero() {
 				j.recall(d.key)
 			}
@@ -120,6 +132,9 @@ func (j *Judge) doChores(ctx context.Context) {
 			if !d.given.IsZero() {
 				resolved = append(resolved, d.given)
 			}
+		}
+		if len(misjudged) > 0 {
+			working.Go(func() { j.judgeAfresh(ctx, misjudged) })
 		}
 		if len(resolved) > 0 {
 			working.Go(func() { j.insistOnClearing(ctx, resolved) })

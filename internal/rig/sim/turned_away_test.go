@@ -58,3 +58,22 @@ func TestANodeThatMissedItsRemovalGivesNoAllClear(t *testing.T) {
 		check(true)
 	})
 }
+
+func TestARelayThatReachesNobodyGivesNoAllClear(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w, _ := oldWorld(t, 5, 2, simlog.Tiles)
+		w.BootAll()
+		alone := w.relays[0]
+		wantCode := func(want int) {
+			time.Sleep(time.Minute)
+			if got := w.Request(alone, http.MethodGet, "/v1/forks", nil).Code; got != want {
+				t.Errorf("the relay answers with %d, want %d", got, want)
+			}
+		}
+		wantCode(http.StatusOK)
+		w.Net.Partition(func(from, to string) bool { return from == alone || to == alone })
+		wantCode(http.StatusServiceUnavailable)
+		w.Net.Partition(nil)
+		wantCode(http.StatusOK)
+	})
+}

@@ -74,11 +74,24 @@ func (f *Feed) WhyRemoved() string {
 
 // WhyPartial says why this node cannot hear of what most others have, if that is so.
 func (f *Feed) WhyPartial() string {
-	cause := f.WhyRemoved()
-	if cause == "" && f.ready.outnumbered.Load() {
+	switch cause := f.WhyRemoved(); {
+	case cause != "":
+		return cause
+	case f.ready.outnumbered.Load():
 		return outnumberedProblem
+	case f.isLoneRelay():
+		return aloneProblem
 	}
-	return cause
+	return ""
+}
+
+// isLoneRelay does not wait for checkReach, whose calls can take over a minute to fail.
+func (f *Feed) isLoneRelay() bool {
+	f.mu.Lock()
+	uncalled := clock.Now().Sub(f.lastCalled)
+	f.mu.Unlock()
+	self, _ := f.env.Directory.Get().Node(f.env.Self)
+	return self.Role == directory.Relay && uncalled >= uncalledLimit+2*callBackLimit && len(f.inTouch()) == 0
 }
 
 // Problem says why this node cannot do its job, or cannot catch up. It is empty if all is well.
