@@ -32,6 +32,10 @@ func (a *Auditor) takeEvidence(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	a.Judge.Report(a.Judge.TurnIfTaken(e))
+	if cause := a.Judge.Feed.WhyRemoved(); cause != "" { // It reaches no other auditor, so the sender must.
+		ledger.WriteError(w, http.StatusServiceUnavailable, cause)
+		return
+	}
 	ledger.WriteJSON(w, http.StatusOK, api.Reported{Forked: e.Origin()})
 }
 

@@ -7,7 +7,10 @@ import (
 	"testing"
 	"time"
 
+	"keelstone.example/treepollen/evidence"
+	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/host"
+	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/rig/simlog"
 )
@@ -75,5 +78,30 @@ func TestARelayThatReachesNobodyGivesNoAllClear(t *testing.T) {
 		wantCode(http.StatusServiceUnavailable)
 		w.Net.Partition(nil)
 		wantCode(http.StatusOK)
+	})
+}
+
+func TestARemovedAuditorDoesNotConfirmEvidence(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w, log := oldWorld(t, 5, 4, simlog.Tiles)
+		removed := w.auditors[0]
+		var isRemoved atomic.Bool
+		w.Prepare = func(env *host.Env) {
+			if env.Self == removed {
+				env.Net = unwelcome{env.Net, &isRemoved}
+			}
+		}
+		w.BootAll()
+		time.Sleep(time.Minute)
+		isRemoved.Store(true)
+		w.Net.Partition(func(from, to string) bool { return from == removed || to == removed })
+		time.Sleep(time.Minute)
+		forked, public := w.Open(oldFork(log, 5000).Note), w.Open(log.Sign(5000).Note)
+		piece := must.Get(evidence.New([2]head.Head{forked, public}, 5000, [2]head.Hash{forked.Root(), public.Root()}, [2]head.Proof{}))
+		for name, want := range map[string]int{removed: http.StatusServiceUnavailable, w.auditors[1]: http.StatusOK} {
+			if got := w.Request(name, http.MethodPost, "/v1/evidence", must.Get(piece.MarshalJSON())); got.Code != want {
+				t.Errorf("%s answers with %d: %s", name, got.Code, got.Body)
+			}
+		}
 	})
 }

@@ -21,7 +21,11 @@ type poll struct {
 
 // Latest returns the head that the log serves now. The log must be one of logs.
 func (s *Source) Latest(ctx context.Context, logs *head.Logs) (latest head.Head, err error) {
-	path, open := s.latestRoute(logs)
+	log, listed := logs.ByID(s.log.ID()) // A Source outlives editions, and a head is known by the one that verified it.
+	if !listed {
+		log = s.log
+	}
+	path, open := latestRoute(log, logs)
 	r := request{path: path, limit: head.MaxRawSize, retries: &s.server.headRetries}
 	last := s.last.Load()
 	known := last != nil && last.logs == logs
@@ -56,7 +60,7 @@ func (s *Source) Latest(ctx context.Context, logs *head.Logs) (latest head.Head,
 
 // ReadLatest gives read the answer that Latest would open, and like Latest asks again if that fails.
 func (s *Source) ReadLatest(ctx context.Context, read func(body []byte) error) error {
-	path, _ := s.latestRoute(nil)
+	path, _ := latestRoute(s.log, nil)
 	return s.server.get(Urgent(ctx), request{path: path, limit: head.MaxRawSize, retries: &s.server.headRetries}, func(a answer) error {
 		return read(a.body)
 	})
@@ -78,16 +82,16 @@ func staleness(answer, conditions http.Header, unchanged bool) time.Duration {
 	return age
 }
 
-func (s *Source) latestRoute(logs *head.Logs) (path string, open func([]byte) (head.Head, error)) {
-	switch s.log.API {
+func latestRoute(log *head.Log, logs *head.Logs) (path string, open func([]byte) (head.Head, error)) {
+	switch log.API {
 	case head.APISumDB:
 		return "latest", logs.Open
 	case head.APIRFC6962:
-		return "ct/v1/get-sth", s.log.OpenSTH
+		return "ct/v1/get-sth", log.OpenSTH
 	case head.APISigsum:
-		return "get-tree-head", s.log.OpenSigsum
+		return "get-tree-head", log.OpenSigsum
 	case head.APIRekor:
-		return "api/v1/log", func(body []byte) (head.Head, error) { return openRekor(logs, s.log.Origin, body) }
+		return "api/v1/log", func(body []byte) (head.Head, error) { return openRekor(logs, log.Origin, body) }
 	}
 	return "checkpoint", logs.Open
 }

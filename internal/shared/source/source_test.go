@@ -253,6 +253,21 @@ func TestLatestRefusesAnotherLogsHead(t *testing.T) {
 	}
 }
 
+func TestLatestOpensAHeadUnderTheEditionThatItIsGiven(t *testing.T) {
+	t.Parallel()
+	for _, api := range allAPIs {
+		log := newLog(api, 7)
+		s, first := connect(t, log, log.Transport("test"))
+		_, second := connect(t, log, nil)
+		for _, logs := range []*head.Logs{first, second} {
+			h, err := s.Latest(t.Context(), logs)
+			if listed, _ := logs.ByID(s.log.ID()); err != nil || h.Log() != listed {
+				t.Errorf("%v: the head is not of this edition's log (%v)", api, err)
+			}
+		}
+	}
+}
+
 // FuzzAnswers serves one body for every request, to each kind of log.
 func FuzzAnswers(f *testing.F) {
 	var logs []*simlog.Log
