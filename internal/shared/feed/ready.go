@@ -169,6 +169,8 @@ func (f *Feed) inquire(ctx context.Context, wanted func() bool) bool {
 		auditors := append(SteadyPeers(d, f.env.Self), f.inTouch()...)
 		if f.options.Auditor {
 			auditors = d.Sources(f.env.Self, directory.Auditor)
+		} else if f.isBlank() { // All but the leavers may be as new as this relay.
+			auditors = append(auditors, first(d.Leavers(directory.Auditor), copies)...)
 		}
 		auditors = slices.Compact(slices.Sorted(slices.Values(auditors)))
 		relays := names(first(d.After(f.env.Self, directory.Relay), relaySample))
