@@ -22,8 +22,9 @@ func hasTiles(log *head.Log) bool { return source.HasTiles(log) && IsAsked(log) 
 func (j *Judge) Polled(h head.Head) {
 	j.with(h.LogID(), func(d *docket) {
 		if d.lastPoll.IsZero() || d.lastPoll.ID() != h.ID() {
-			d.lastPoll, d.fromPolls = h, d.fromPolls+1
+			d.fromPolls++
 		}
+		d.lastPoll = h // The same head may now be verified under another edition.
 		if h.Size() > d.largestPoll.Tree.N {
 			d.largestPoll = vouched{h.Tree(), cosigningMajority(j.env.Directory.Get())}
 		}
