@@ -34,12 +34,12 @@ async function markReplaced(value) {
   return new Promise((granted, failed) => navigator.locks.request(name, { mode: "shared" }, () => (granted(), sleep(MARK_MS))).catch(failed));
 }
 
-// A storage may be a wrapper, so only the value shows where it went.
-function isInLocalStorage(value) {
+// A storage may be a wrapper that renames and encodes, so only a change of these shows where a write went.
+function localValues() {
   try {
-    return Object.values(localStorage).includes(value);
+    return new Set(Object.values(localStorage));
   } catch {
-    return false; // The page may have none.
+    return new Set(); // The page may have none.
   }
 }
 
@@ -79,8 +79,9 @@ export class Store {
   async replace(old, value, mayWrite) {
     if (!mayWrite && this.#mayBeShared) throw new Error("an earlier write to a client's storage has not ended");
     const write = (async () => {
+      const before = (await this.#hasTabs()) && localValues();
       await this.#storage.setItem(ITEM, value);
-      if ((await this.#hasTabs()) && isInLocalStorage(value)) await markReplaced(old);
+      if (before && [...localValues()].some((now) => now === value || !before.has(now))) await markReplaced(old);
     })();
     const giveUp = (error) => {
       globalThis[OVERDUE] = orNull(write).then(() => delete globalThis[OVERDUE]);

@@ -12,7 +12,11 @@ import (
 	"keelstone.example/treepollen/internal/machine/must"
 )
 
-func TestTabsOnOneLocalStorageLoseNoHead(t *testing.T) {
+func TestTabsOnOneLocalStorageLoseNoHead(t *testing.T) { addInTabs(t, "localStorage") }
+
+func TestTabsWhoseWrapperEncodesLocalStorageLoseNoHead(t *testing.T) { addInTabs(t, "encoding") }
+
+func addInTabs(t *testing.T, storage string) {
 	const tabs, each = 3, 40
 	path, err := exec.LookPath("chromium")
 	if err != nil {
@@ -27,7 +31,7 @@ func TestTabsOnOneLocalStorageLoseNoHead(t *testing.T) {
 			notes = append(notes, string(signer.Sign(head.Tree{N: int64(1 + i*each + n)})))
 		}
 		adding.Go(func() {
-			answer, err := tab("addInTab", must.Get(json.Marshal(map[string]any{"options": options, "notes": notes, "storage": "localStorage"})))
+			answer, err := tab("addInTab", must.Get(json.Marshal(map[string]any{"options": options, "notes": notes, "storage": storage})))
 			if err != nil || json.Unmarshal(answer, &stored[i]) != nil {
 				t.Errorf("tab %d gives %q, %v", i, answer, err)
 			}

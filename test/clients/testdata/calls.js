@@ -171,11 +171,12 @@ export async function refreshed(options) {
   return JSON.parse(storage.getItem()).directory.serial;
 }
 
-// addInTab adds the notes one by one, with the page's storage of that name.
-export async function addInTab({ options, notes, storage }) {
-  const client = new Client({ ...options, storage: globalThis[storage] });
+// addInTab adds the notes one by one, with the page's storage of that name, or with a wrapper that encodes its values.
+export async function addInTab({ options, notes, storage: name }) {
+  const encoding = { getItem: (key) => JSON.parse(localStorage.getItem(key)), setItem: (key, value) => localStorage.setItem(key, JSON.stringify(value)) };
+  const storage = name === "encoding" ? encoding : globalThis[name], client = new Client({ ...options, storage });
   for (const note of notes) await client.add(note);
-  return JSON.parse(globalThis[storage].getItem("treepollen")).heads.length;
+  return JSON.parse(storage.getItem("treepollen")).heads.length;
 }
 
 export const heldLocks = async () => (await navigator.locks.query()).held.length;
