@@ -42,6 +42,17 @@ func TestImportFailsIfAnotherServerHasTheKeyOfACTLogInTheBase(t *testing.T) {
 	expectRun(t, `{"ctlogs": [`+rootEntry("https://b.example", key)+`]}`, 1, "remove it from the base", args...)
 }
 
+func TestImportFailsIfASkippedCTLogHasTheKeyOfOneInTheBase(t *testing.T) {
+	key := simlog.New(simlog.Config{Origin: "a", API: simlog.RFC6962}).Key()
+	base := scratchFile(t, must.Get(head.FormatLogs([]head.LogConfig{{Origin: "mine", Key: key, API: head.APIRFC6962, URL: "https://a.example/"}})))
+	retiredAt := func(url string) string {
+		return fmt.Sprintf(`{"operators": [{"logs": [{"url": %q, "key": %q, "state": {"retired": {}}}]}]}`, url, key)
+	}
+	args := []string{"logs", "import", "--offline", "--base", base, "-"}
+	expectRun(t, retiredAt("https://a.example/"), 0, "retired", args...)
+	expectRun(t, retiredAt("https://b.example/"), 1, "remove it from the base", args...)
+}
+
 func TestARekorThatSignsUnderAnotherHostCannotDisownAHead(t *testing.T) {
 	key := headtest.RekorKeys()["Ed25519"]
 	args := append(pollinateWithRoot(t, rootEntry("https://rekor.example:3000", key.DER())), "--no-fetch")

@@ -84,7 +84,7 @@ func (l List) Ask(ctx context.Context, whom Whom) List {
 	_ = group.Wait() // Each finding has its own error.
 	refuseNamesakes(findings)
 
-	settled := List{Skipped: slices.Clone(l.Skipped), Notes: slices.Clone(l.Notes), selfNamed: map[int]bool{}, ctNames: l.ctNames, manyKeyed: slices.Clone(l.manyKeyed)}
+	settled := List{Skipped: slices.Clone(l.Skipped), Notes: slices.Clone(l.Notes), selfNamed: map[int]bool{}, ctNames: l.ctNames, skippedCT: l.skippedCT, manyKeyed: slices.Clone(l.manyKeyed)}
 	for i, found := range findings {
 		// Where no person reviews the result, a log must not disown its heads by naming another origin.
 		// A CT log's key can have only one.

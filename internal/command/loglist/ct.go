@@ -72,7 +72,10 @@ func (l *List) addCT(filename, operator string, log ctLog, isTiled bool) {
 		l.skip(filename, c.Origin, "has a log_id that is not the hash of its key")
 	default:
 		l.addAsking(q, c)
+		return
 	}
+	c.Key, c.URL = q.keys[0], q.routes[0].url
+	l.skippedCT = append(l.skippedCT, c)
 }
 
 // originOf follows c2sp.org/static-ct-api: the submission prefix without its scheme or last slash.

@@ -34,6 +34,7 @@ type List struct {
 	selfNamed map[int]bool     // likewise: the origin is only the log's own word
 	manyKeyed []string         // origins with several keys that may each be another log's
 	ctNames   ctNames          // also of the entries that are skipped
+	skippedCT []head.LogConfig // whose heads still verify under their keys
 }
 
 // Skipped is an entry that was not taken.

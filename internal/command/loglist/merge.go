@@ -49,6 +49,11 @@ func (m *Merger) Add(list List) {
 	for i, c := range list.Logs {
 		m.take(c, list.selfNamed[i])
 	}
+	for _, c := range list.skippedCT {
+		for _, id := range ctLogIDsOf(c) {
+			m.noteRivalOfBase(m.ctOwners[id], c)
+		}
+	}
 	m.dropSharedKeys(list.ctNames)
 	m.Notes = append(m.Notes, list.Notes...)
 	for _, s := range list.Skipped {
