@@ -273,7 +273,7 @@ func (f *pollinateFlags) refresh(cmd *cobra.Command, c *client.Client) (problems
 		}
 	}
 	if err := c.Refresh(cmd.Context()); err != nil && c.Serial() > 0 {
-		fmt.Fprintf(cmd.ErrOrStderr(), "warning: going on with directory %d: %.300s\n", c.Serial(), plaintext.Escape(err.Error()))
+		problems = append(problems, fmt.Errorf("went on with directory %d, which may be old: %.300s", c.Serial(), plaintext.Escape(err.Error())))
 	} else if err != nil && len(problems) == 0 {
 		problems = append(problems, err)
 	}

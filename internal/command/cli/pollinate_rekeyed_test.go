@@ -58,3 +58,12 @@ func TestPollinateLooksPastARelayWithAnOldDirectory(t *testing.T) {
 		}
 	}
 }
+
+func TestPollinateFailsIfNoNodeGivesTheDirectory(t *testing.T) {
+	keeper, spec := nodedir.NewKey(), directory.Spec{Serial: 1, Logs: []head.LogConfig{headtest.NewSigner("log.example").Config()}}
+	for _, name := range []string{"a", "b", "c"} {
+		spec.Nodes = append(spec.Nodes, directory.Node{Name: name, Role: directory.Relay, Key: nodedir.Public(nodedir.NewKey()), Addr: name + ":1"})
+	}
+	expectRun(t, "", 1, "went on with directory 1", "pollinate", "--state", filepath.Join(t.TempDir(), "state"), "--relay", serveOnly(t, "/v1/forks", `{"forks": []}`),
+		"--keeper", directory.FormatKey(nodedir.Public(keeper)), "--directory", scratchFile(t, must.Get(directory.Sign(spec, keeper)).Bytes()))
+}
