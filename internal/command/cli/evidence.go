@@ -6,12 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/url"
 	"regexp"
 
 	"github.com/spf13/cobra"
 
 	"keelstone.example/treepollen/evidence"
 	"keelstone.example/treepollen/internal/machine/strictjson"
+	"keelstone.example/treepollen/internal/shared/api"
 )
 
 // rawEvidence is an unverified evidence object, and where it came from.
@@ -36,6 +38,10 @@ func readEvidence(cmd *cobra.Command, path string) ([]rawEvidence, error) {
 			break
 		} else if err != nil {
 			return nil, fmt.Errorf("%s proves no fork: it is not JSON: %w", path, err)
+		}
+		var page api.Forks
+		if json.Unmarshal(value, &page) == nil && page.Next != "" {
+			fmt.Fprintf(cmd.ErrOrStderr(), "warning: %s is one page of the forks, and more may follow: fetch the next with after=%.200s\n", path, url.QueryEscape(page.Next))
 		}
 		for _, piece := range evidenceIn(value, 0) {
 			pieces = append(pieces, rawEvidence{fmt.Sprintf("%s, piece %d,", path, len(pieces)+1), piece})

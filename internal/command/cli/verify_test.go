@@ -44,6 +44,7 @@ func TestVerifyReadsEveryFileThatCarriesEvidence(t *testing.T) {
 		{`{"forks": [{"evidence": ` + string(must.Get(json.Marshal(good))) + `}]}`, 0, "differ at size 5"},
 		{"[" + good + "]\n" + good, 0, "differ at size 5"},
 		{`{"forks": [` + good + "," + damaged + `]}`, 1, "piece 2, proves no fork"},
+		{`{"forks": [` + foreign + `], "next": "0a"}`, 1, "fetch the next with after=0a"},
 		{foreign, 1, "under the keys given"},
 		{`{"forks": []}`, 1, "holds no evidence"},
 		{`{"kind": "withholding", "heads": ["x"]}`, 1, "holds no evidence"},
