@@ -13,4 +13,5 @@ It left the fork, and all were ready. The other two got new disks together, and 
 
 **Cost.** One comparison with each fellow holder for each branch that is left.
 
-**Left.** By reading: from the fold until some polls after the lie ends, such a head is at only two auditors, and `/readyz` does not say so. Its relays keep it while they have room.
+**Left.** From the fold until some polls after the lie ends, such a head is at only two auditors, and `/readyz` does not say so. Its relays keep it while they have room.
+No fix was tried. `TestAMisledAuditorKeepsTheHeadsThatOthersCallConflicting` (sim) is expected to fail.

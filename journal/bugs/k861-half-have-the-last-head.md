@@ -15,4 +15,5 @@ It signs nothing new.
 
 **Cost.** By reasoning: about 2 KB written, with no sync, each time that a log comes to rest.
 
-**Left.** By reading: the pollen still ends if those auditors get new disks or keys while the log is dark, or crash within seconds of its last head. The upgrade from a584703 finds nothing stored.
+**Left.** The pollen still ends if those auditors get new disks while the log is dark: `TestThePollenOutlivesNewDisksWhenHalfOfTheAuditorsHaveALaterHead` (sim) is expected to fail.
+By reading, so it does if they get new keys, or crash before their next sync. The upgrade from a584703 finds nothing stored.

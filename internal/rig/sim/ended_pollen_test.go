@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"keelstone.example/treepollen/internal/machine/host"
+	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/rig/sim"
 	"keelstone.example/treepollen/internal/rig/simlog"
 	"keelstone.example/treepollen/internal/shared/directory"
@@ -121,25 +123,31 @@ func TestThePollenOfADarkLogOutlivesItsBlocksAndNewDisks(t *testing.T) {
 	}
 }
 
+// halfAhead has a log go dark with pollen of endedSize, and a later head at the first half of the auditors.
+func halfAhead(t *testing.T, auditors int) *world {
+	log := logOfSize(simlog.Tiles, endedSize)
+	w := newWorld(t, 3, auditors, directory.Timing{}, sim.Log{Log: log})
+	var isLast atomic.Bool
+	down := refusing(http.StatusServiceUnavailable, "", func(*http.Request) bool { return isLast.Load() })
+	w.Prepare = func(env *host.Env) {
+		if slices.Contains(w.auditors[auditors/2:], env.Self) {
+			env.LogClient.Transport = fronted{down(), env.LogClient.Transport}
+		}
+	}
+	w.BootAll()
+	w.pollenReaches(time.Minute, endedSize)
+	isLast.Store(true)
+	log.Grow(100)
+	time.Sleep(10 * time.Second)
+	log.Set(simlog.Dark)
+	return w
+}
+
 func TestThePollenOutlivesARestartWhenHalfOfTheAuditorsHaveALaterHead(t *testing.T) {
 	for _, auditors := range []int{2, 4} {
 		t.Run(fmt.Sprint(auditors, " auditors"), func(t *testing.T) {
 			simulate(t, func(t *testing.T) {
-				log := logOfSize(simlog.Tiles, endedSize)
-				w := newWorld(t, 3, auditors, directory.Timing{}, sim.Log{Log: log})
-				var isLast atomic.Bool
-				down := refusing(http.StatusServiceUnavailable, "", func(*http.Request) bool { return isLast.Load() })
-				w.Prepare = func(env *host.Env) {
-					if slices.Contains(w.auditors[auditors/2:], env.Self) {
-						env.LogClient.Transport = fronted{down(), env.LogClient.Transport}
-					}
-				}
-				w.BootAll()
-				w.pollenReaches(time.Minute, endedSize)
-				isLast.Store(true)
-				log.Grow(100)
-				time.Sleep(10 * time.Second)
-				log.Set(simlog.Dark)
+				w := halfAhead(t, auditors)
 				for range 2 {
 					time.Sleep(30 * time.Second)
 					w.pollenReaches(0, endedSize)
@@ -149,4 +157,17 @@ func TestThePollenOutlivesARestartWhenHalfOfTheAuditorsHaveALaterHead(t *testing
 			})
 		})
 	}
+}
+
+func TestThePollenOutlivesNewDisksWhenHalfOfTheAuditorsHaveALaterHead(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w := halfAhead(t, 4)
+		w.wipeInTurn(w.auditors[:2])
+		w.Boot(w.relays[0])
+		var symptom error
+		if time.Sleep(2 * time.Minute); w.pollenOfFirstLog(w.relays[0]).Size() < endedSize {
+			symptom = errors.New("a restarted relay has no pollen of the log")
+		}
+		knownbug.Expect(t, "K861", symptom)
+	})
 }
