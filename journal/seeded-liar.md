@@ -34,6 +34,14 @@ On the mended code, 32 of seeds 0 to 32 passed. The other showed a fault of the 
 
 The first liar changed only a field here and there, and noticed neither. Judging echoes by a message's size failed too, since true messages grow as large.
 
+## A stronger liar that was not kept
+
+It gave the least `int64` in every duration until the first round had closed, and left all else true. A relay then restarted, so that it heard of that round late, and took a lone head.
+A starting node first heard an extreme in every `int64`. Only `feed.keys` could echo to the liar. Both of CI's seeds then failed with K242's fix undone, and with K243's three guards undone.
+
+On the mended code, one run of about 90 went over a budget, on an overloaded machine. Its figures were lost, and 66 further runs of that seed passed, with at most 142 MiB allocated in a second, of 1,024.
+The cause is unknown. It may be a lie that costs a node much, which today's liar could tell too.
+
 ## What it does not cover
 
 - It signs no lie, and forms no parcel. So what lies behind a relay's signature or a parcel's layout is seldom reached, and no disk got to 1 MiB. The rig's [malicious relays](../docs/rig.md#malicious-relays) do those by hand.
