@@ -55,6 +55,10 @@ The load goes on while a run settles. A run that falls behind loses leases, and 
 
 With all three changes and three cores, four runs of four passed at 200, with worst exposures of 4.4 to 7.8 s.
 
+At 1cbeb2b6 it still **fails** on two cores of a busy machine, here with ten minutes to settle (K196). The cores were full from the start, and the clients went on throughout.
+All 16 acknowledged forks came out, the last after 344 s. One old fork got `retry` and never did. The backlog stayed near 9,000 heads, and from the fourth minute relays acknowledged almost nothing.
+They reached 296 MiB, and four did not stop in time. The attacked relay named no forger.
+
 The rest of the profile is flat. Of two cores, the stores take 15%, peers' frames 10%, and verifying ML-DSA 6%.
 Not tried: a custodian still has a waiting parcel four times, in its frame, decoded, joined to its share, and in the reel.
 

@@ -123,7 +123,7 @@ The capacity was 283 hand-ins and 827 receipts a second, beside a relay that sta
 
 ## All eleven cases on one core
 
-docs/overload.md has the table. `partition` and `one-relay` ran b76e5b2. The others ran 9bd3610 with the change of b98da3b, so without the store's cheaper comparisons (5ac3be3).
+The capacity was 235 hand-ins and 738 receipts a second. Eight cases missed a goal, and the last acknowledged fork took 394 s, in `outage`. `partition` and `one-relay` ran b76e5b2. The others ran 9bd3610 with the change of b98da3b, so without the store's cheaper comparisons (5ac3be3).
 The capacity is f91a7f5's, whose `burst-10` got 0.56 of the receipts. Up to three networks ran side by side, and their clients shared one core, which may explain `one-relay`'s 80%.
 Builds and tests ran beside them, mostly at a low priority.
 
@@ -141,3 +141,38 @@ We profiled all 16 nodes at once. The core was never idle in the first two rows.
 - **Not explained:** `kill-5` ended with 61,000 heads waiting, at about 150 receipts a second, even with a tenth of the clients. We have no profile of it.
 - Of 251 old forks that got `retry` in the bursts, kills and `one-relay`, 6 were out when their runs ended.
 - `power-cut` met its goals, but waited its whole overtime for a fork that was answered and never acknowledged. The case allows a power cut to lose those.
+
+## With the backlog's drain
+
+The command was `surge -cores 1 -liar stall -capacity 100,300 CASE`, with data in memory, on a machine with a load of 115 to 190. Up to eight networks ran side by side, and up to four shared a core for their clients.
+`surge` stops once the forks are out, so it cannot tell whether a backlog drains. We changed it for these runs to go on until under 750 heads waited, and that change is not in the tree.
+At 9ceb60e4, its `power-cut` also did not wait for forks that were never acknowledged.
+
+**The capacity is a choice.** We stopped three searches unfinished, because the cores' speed varied too much. The network sustained 60 a second, and had backlogs of 3.0 s at 100, 9.1 s at 120 and 3.9 s at 200.
+One relay sustained 50, and acknowledged nine in ten at both 100 and 200. So the shares below say little.
+
+docs/overload.md has the first run of each case at 9ceb60e4. These are all the others. A dash means that the run did not wait for the drain, and † that the load had dropped to a tenth.
+
+| Code | Case | Acknowledged | Receipts | Acknowledged forks | Refuted forks | Drained |
+|---|---|---|---|---|---|---|
+| 1cbeb2b6 | burst-2 | 0.99 | **0.79** | 29 s | 7.1 s | 67 s |
+| | burst-5 | 1.11; 0.99 | **0.74**; **0.66** | 23; 28 s | 6.4; 7.8 s | -; 56 s |
+| | burst-10 | 1.15; 0.93 | **0.72**; **0.59** | 30; 24 s | 6.8; **10.3 s** | -; 35 s |
+| | kill-2 | 0.98 | **0.79** | 85 s | **10.3 s** | 144 s † |
+| | kill-5 | **0.70**; 0.96 | **0.50**; **0.72** | 26; 41 s | 9.6; 7.1 s | -; 94 s |
+| | kill-10 | **0.80**; 1.48 | **0.58**; 0.92 | 101; 68 s | **10.5**; **12.3 s** | -; 78 s |
+| | one-relay | 1.98, **95.5%** told | | 3.1 s | 3.3 s | - |
+| | outage | all | **0.91**, 7.9% repeated | 204 s | 0 s | - |
+| | partition | | | **13**; **11**; **57**; **36 s** | | -; 26; 87; 88 s |
+| | power-cut | | | 2.5 s | | within 70 s |
+| | cold | | | 7.7 s | | 20 s |
+| 9ceb60e4 | partition | | | **51**; **56 s** | | 91; 160 s |
+
+We stopped a second `outage` at 1cbeb2b6 while its auditors were still away. The last two partitions of each commit ran side by side, so the slower heal is probably the machine's.
+
+- **Every acknowledged fork was out within ten minutes** in all of these runs, and every backlog that we waited for drained.
+- **Not shown:** that it drains at two thirds of the capacity. Five runs drained only with a tenth of the clients, which `surge` goes over to after 135 s.
+- At 9ceb60e4, 20 of 279 old forks that got `retry` were out when their runs ended ([K48](bugs/k48-overload.md)).
+- Two scenarios **failed** at 1cbeb2b6, with their cores full before any fault: a smaller [`zones/third-replaced`](bugs/k159-an-edition-lifts-every-brake.md#with-ten-minutes-to-recover) and [`two-cores/ml-dsa` at 200](ml-dsa.md#why-200-fails-on-two-cores).
+  Their acknowledged forks came out within ten minutes, but their backlogs did not drain. We stopped a second run of the latter after four minutes.
+- **Not run:** `zones/third-replaced` at its size, `full-partition` and `full-peak`.
