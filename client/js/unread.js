@@ -8,7 +8,7 @@ const SIGN_OF_A_HEAD = /\n[ \t\r]*\n— |\\n\\n(?:—|\\u2014) |"tree_head_signa
 // This matches a checkpoint's size and root, also in a quotation, or the root of a CT head or of a Sigsum head.
 const SPELLED_TREE = /[\r\n][ \t>#|]*(\d+)[ \t]*[\r\n][\s>#|]*([a-z0-9+/]{43}=)|sha256_root_hash"\s*:\s*"([a-z0-9+/]{43}=)|root_hash=([0-9a-f]{64})[^]{0,200}?signature=/gi;
 // These match the lines of a checkpoint, whatever a program has put around each.
-const ANY_SIGNATURE = /(?:—|\xe2\x80\x94|\\u2014) \S+ [A-Za-z0-9+/]+/;
+const ANY_SIGNATURE = /(?:—|\xe2\x80\x94|\\u2014) \S+ [A-Za-z0-9+/]{80,}/; // Prose has dashes too.
 const ANY_TREE = /(?<!\d)(\d+)[ \t]*[\r\n]+(?![\r\n])[^\r\n]*?([A-Za-z0-9+/]{43}=)/g, ANY_ROOT = /[^A-Za-z0-9+/]()([A-Za-z0-9+/]{43}=)/g;
 const JSON_ESCAPE = /(?<!\\)\\+([nrt/"]|u00[0-9a-fA-F]{2})/g;
 const SHORTEST_ENCODED_HEAD = 128, SHORTEST_WRAPPED_LINE = 48;
@@ -31,7 +31,8 @@ function plainMentions(text) {
 // wrappedMentions reads all long words as one run of base64, which may start anywhere.
 function wrappedMentions(text) {
   const run = wordsIn(text, SHORTEST_WRAPPED_LINE).join("");
-  return [0, 1, 2, 3].flatMap((start) => plainMentions(decoded(run.slice(start))));
+  return [0, 1, 2, 3].map((start) => decoded(run.slice(start)))
+    .filter((bytes) => bytes.includes("\n\xe2\x80\x94 ") || bytes.includes("root_hash")).flatMap(plainMentions);
 }
 
 // mentionsIn gives the trees that a text spells, also behind JSON's escapes, UTF-16 and base64. Only a checkpoint's has a size.

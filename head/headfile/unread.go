@@ -25,7 +25,7 @@ var (
 	// spelledTree matches a checkpoint's size and root, also in a quotation, or the root of a CT head or of a Sigsum head.
 	spelledTree = regexp.MustCompile(`[\r\n][ \t>#|]*0*(\d+)[ \t]*[\r\n][\s>#|]*([A-Za-z0-9+/]{43}=)|(?i:sha256_root_hash)"\s*:\s*"([A-Za-z0-9+/]{43}=)|root_hash=([[:xdigit:]]{64})(?s:.){0,200}?signature=`)
 	// These match the lines of a checkpoint, whatever a program has put around each.
-	anySignature = regexp.MustCompile(`(?:—|\\u2014) \S+ [A-Za-z0-9+/]+`)
+	anySignature = regexp.MustCompile(`(?:—|\\u2014) \S+ [A-Za-z0-9+/]{80,}`) // Prose has dashes too.
 	anyTree      = regexp.MustCompile(`0*(\d+)[ \t]*[\r\n]+[^\r\n]*?([A-Za-z0-9+/]{43}=)`)
 	anyRoot      = regexp.MustCompile(`[^A-Za-z0-9+/]()([A-Za-z0-9+/]{43}=)`)
 

@@ -45,7 +45,7 @@ A relay leaves heads unread only when it has 30 s of acknowledged heads and 150 
 and are read once the road has room. So a short burst, or a flood from a few addresses, loses no other client's fork. That costs a copy of each head that is turned away.
 `TestAFullRelayReadsAForkThatItsMirrorCannotJudge` and `TestAFloodFromOneAddressLeavesAFullRelayRoomForAnOldFork` (intake) show it.
 
-That room holds about 4,000 heads, and the next fork is lost as before. A fork that the mirror cannot judge looks like any other old head, even after its signature check.
+That room holds about 2,000 heads, and the next fork is lost as before. A fork that the mirror cannot judge looks like any other old head, even after its signature check.
 So keeping it means keeping all, and while more come than the road takes, any room fills. These were rejected by reasoning:
 
 | Design | Why not |
@@ -68,3 +68,5 @@ A stall of 3 s is left, in which homes wait for their copies. `TestHeadsLeaveWit
 A head's place was chosen at its hand-in, when the mirror may not have reached its size. The mix now remembers the heads that are ahead of the mirror, in a bounded room with a share for each client,
 and adds an urgent copy of one that the mirror refutes while there is a line. Sweeping the whole backlog instead would read it from the disk.
 `TestAForkThatTheMirrorRefutesAfterItsRetryPassesTheBacklog` (sim) is no longer marked. The slow drain at the busiest relay was [K89](k89-shortage.md).
+
+**A regression of that fix.** An independent test of it found that the waiting heads filled the whole room, so a refuted fork from a flooder's address was dropped: 1 of 23 came out. They may now fill half, and all 23 do. `TestParkedHeadsLeaveRoomForThoseThatCanBeReadNow` (intake) shows it.

@@ -18,3 +18,5 @@ must be those of a head that was read, whatever stands around them. All long wor
 or with `+` or `//` glued to each line.
 
 **Tests.** `TestNoHeadOfJoinedFilesIsLostInSilence` and `TestAHeadBehindAnyPrefixIsNotLostInSilence` (test/clients).
+
+**A regression.** An independent test of the fix found that prose with a dash, beside any digest, passed for a signature line, so an honest bundle with an SBOM was refused. The line must now be as long as a signature. `TestProseWithADashBesideADigestIsNoHead` (test/clients) shows it.

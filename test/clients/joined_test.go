@@ -138,3 +138,28 @@ func TestNoHeadOfJoinedFilesIsLostInSilence(t *testing.T) {
 		}
 	})
 }
+
+func TestProseWithADashBesideADigestIsNoHead(t *testing.T) {
+	configs, h := []head.LogConfig{signer.Config()}, signer.Head(history.Tree(5))
+	prose := `{"digest": "h1:` + history.Tree(9).Hash.String() + `", "description": "libfoo — a small library"}`
+	var cases []string
+	for _, padding := range []string{"", " ", "  "} {
+		payload := base64.StdEncoding.EncodeToString([]byte(padding + prose))
+		cases = append(cases, strings.Replace(headtest.Files(h)["Sigstore bundle"], "{", `{"dsseEnvelope": {"payload": "`+payload+`"}, `, 1))
+	}
+	for _, file := range cases {
+		if heads, err := headfile.Open(must.Get(head.NewLogs(configs)), []byte(file)); len(heads) != 1 || err != nil {
+			t.Errorf("%d heads, and the error %v", len(heads), err)
+		}
+	}
+	inEachEngine(t, func(t *testing.T, js engine) {
+		for _, got := range call[[]struct {
+			Heads []string
+			Error string
+		}](t, js, "files", map[string]any{"logs": configs, "cases": cases}) {
+			if len(got.Heads) != 1 || got.Error != "" {
+				t.Errorf("%d heads, and the error %q", len(got.Heads), got.Error)
+			}
+		}
+	})
+}

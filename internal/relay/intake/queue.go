@@ -36,8 +36,10 @@ type queue struct {
 	wake       clock.Signal
 	maxSources int
 
-	mu           sync.Mutex
-	room         *fair.Bound[source]
+	mu   sync.Mutex
+	room *fair.Bound[source]
+	// parking is the part of the room that parked jobs may fill, so that others still find some.
+	parking      *fair.Bound[source]
 	urgent, rest fair.Queue[source, job]
 	parked       []job
 	urgentsTurn  bool
@@ -67,7 +69,7 @@ type job struct {
 }
 
 func newQueue(bytes, maxSources int) *queue {
-	return &queue{wake: clock.NewSignal(), maxSources: maxSources, room: fair.NewBound[source](bytes)}
+	return &queue{wake: clock.NewSignal(), maxSources: maxSources, room: fair.NewBound[source](bytes), parking: fair.NewBound[source](bytes / 2)}
 }
 
 // add reports whether the job fits. If so it will run, and then be done.
@@ -78,6 +80,10 @@ func (q *queue) add(j job) bool {
 		return false
 	}
 	if j.mayRun != nil {
+		if !q.parking.Take(j.at, j.bytes) {
+			q.room.Give(j.at, j.bytes)
+			return false
+		}
 		q.parked = append(q.parked, j)
 		return true
 	}
@@ -113,6 +119,7 @@ func (q *queue) unpark(most int) {
 	defer q.mu.Unlock()
 	q.parked = append(parked, q.parked...)
 	for _, j := range due {
+		q.parking.Give(j.at, j.bytes)
 		q.rest.Push(j.at.Sender, j, 0)
 		q.wake.Raise()
 	}
