@@ -8,101 +8,102 @@ Stricter checks found those with R, and following leads or testing fixes those w
 
 | Id | What happens | State | Test | Journal |
 |---|---|---|---|---|
-| K743 | JavaScript clients of two networks on one storage disturb each other | open | expected to fail: `TestJavaScriptClientsOfTwoNetworksMayShareAStorage` (test/clients) | [k743](bugs/k743-two-networks-on-one-storage.md) |
+| K883 (rest) | A relay that is cut off still proves heads from its old pollen, and their clients hear of no new fork in that round | open; no fix tried | expected to fail: `TestRelaysThatReachOnlyEachOtherGiveNoAllClear` (sim) | [K883](bugs/k883-a-lone-relay-gives-an-all-clear.md) |
+| K882 (rest) | A misled home's copy that came before the log's first evidence is not proven until somebody looks it up | open | expected to fail: `TestAForkedCopyThatCameBeforeTheLogsFirstEvidenceIsProven` (sim) | [K882](bugs/k882-a-misled-first-home.md) |
+| K861 (rest) | That pollen still ends if those auditors get new disks | open | expected to fail: `TestThePollenOutlivesNewDisksWhenHalfOfTheAuditorsHaveALaterHead` (sim) | [K861](bugs/k861-half-have-the-last-head.md) |
+| K860 (rest) | While a log misleads an auditor for longer than the window, heads of that fork are at only two auditors | open | expected to fail: `TestAMisledAuditorKeepsTheHeadsThatOthersCallConflicting` (sim) | [K860](bugs/k860-folded-on-a-fork.md) |
+| K820 (rest) | A relay that missed its removal together with an auditor gives an all-clear for good | open; no fix tried | expected to fail: `TestARelayThatMissedItsRemovalWithAnAuditorGivesNoAllClear` (sim) | [K820](bugs/k820-a-removal-that-was-missed.md) |
+| K808 | While a log signs with two keys, a stripped signature keeps its fork from clients that pin that key | open; no fix tried | expected to fail: `TestAStrippedSignatureKeepsNoForkFromClientsThatPinItsKey` (ledger) | [K808](bugs/k808-a-stripped-signature.md) |
+| K807 (rest) | The documented `verify` command reads only the first page of a log's forks, and warns of that | open | expected to fail: `TestTheDocumentedVerifyCommandFindsAForkOnALogsSecondPage` (cli) | [K807](bugs/k807-verify-of-one-page.md) |
+| K743 (rest) | On a shared storage, a network's first round tells once that the others' earlier heads are set aside | open; cannot be told from a replaced keeper | expected to fail: `TestJavaScriptClientsOfTwoNetworksMayShareAStorage` (test/clients) | [K743](bugs/k743-two-networks-on-one-storage.md) |
+| K572 (rest) | A true head that is accused for want of a proof conflicts for good, if its key is unlisted and its log has grown | open | expected to fail: `TestATrueHeadUnderAnUnlistedKeyConflictsNoMore` (client) | [K572](bugs/k572-accused-under-an-unlisted-key.md) |
+| K472 (rest) | With `--no-fetch` and several private Rekors in a root, the fork of one that signs under another name is missed if no head of it is held | open | expected to fail: `TestARekorsShardInUseIsKnownWithoutAHead` (cli) | [K472](bugs/k472-shards-that-the-state-names.md) |
+| K330 (rest) | A site that cannot call out keeps its forks if fewer key holders than make a key are outside | open | expected to fail: `TestAForkGetsOutOfASiteThatHasAllRelaysButOne` (sim) | [k330](bugs/k330-site-makes-its-own-copies.md) |
+| K243 (rest) | One relay can backdate the evidence of a removed log at a node that catches up | open | expected to fail: `TestOneRelayCannotBackdateTheEvidenceOfARemovedLog` (ledger) | [k243](bugs/k243-misdated-evidence.md) |
+| K197 (rest) | While one of three auditors is away, a relay fills its budget and then answers only `retry` | open | expected to fail: `TestFullRelaysBesideALostAuditorTakeHeadsOrSayWhyNot` (sim) | [K197](bugs/k197-full-relay-goes-on-pulling.md) |
+| K179 (rest) | A relay's restart forgets its crowd so far, so a fork is late | open: no fix keeps addresses off the disk | expected to fail: `TestARelaysRestartForgetsNoneOfItsCrowd` (sim) | [K179](bugs/k179-restart-forgets-a-crowd.md) |
 | K735 | A relay's TLS ticket links the rounds of a JavaScript client | open | allowed to fail: `TestNoTLSTicketLinksTheRequestsOfJavaScriptClients` (test/clients) | [k735](bugs/k735-tls-tickets.md) |
-| K734 (rest) | In joined files, a head behind an unusual prefix is passed over in silence | open | expected to fail: `TestInJavaScriptAHeadBehindAnyPrefixIsNotLostInSilence` (test/clients) | [k734](bugs/k734-quoted-or-wrapped-heads.md) |
 | K700 | On full cores, relays took slow custodians for dead and sent their backlogs again and again; sixty relays collapsed | partly fixed: that loop is cut, but it is not shown at full size, and clients' retries and a healing still add load (K48) | `TestSlowCustodiansAreNotSentABacklogAgainAndAgain` (custody) | [K700](bugs/k700-custody-resends-its-backlog.md) |
 | K641 (rest) | Dormant heads of dozens of logs, or of several that filled a relay together, fill it until its operator acts | open | expected to fail: `TestDormantHeadsOfAnyNumberOfLogsLeaveRoom` (custody) | [K641](bugs/k641-dormant-heads-fill-a-relay.md) |
-| K574 (rest) | A write that never ends holds up the program's other JavaScript clients (caused by K240's fix) | open | expected to fail: `TestInJavaScriptAStuckStorageHoldsUpNoOtherClient` (test/clients) | [k574](bugs/k574-a-stuck-storage.md) |
 | K198 (rest) | While the road stalls, each liar's heads can take 2 MiB at a hop. Nothing enforces the shares of the store, mirrors and peers | open | expected to fail, for the heads: `TestTheHeadsOfAllSendersShareOneRoomWhileTheRoadStalls` (flow) | [K198](bugs/k198-liars-fill-a-hop.md) |
 | K189 (rest) | A witness call with a signed fork keeps auditors on it if the log has no url, or a quorum has cosigned it. An auditor that has cosigned a fork needs a new key to cosign that log again, and on a growing log also to judge it | open | expected to fail: `TestAStrangersWitnessCallKeepsNoAuditorOnAForkOfALogWithoutAURL` (sim) | [k189](bugs/k189-kept-on-a-fork.md) |
 | K174 (rest) | Three auditors' disks at once still take a head whose receipt is under 2 s old, one that full relays have dropped, and settled heads' hashes | open: a fix for the 2 s was built and backed out | expected to fail: `TestAProvenHeadOutlivesHomesThatAreLostAtItsReceipt`, `TestAHeadThatRelaysHadNoRoomForExposesItsRivalAfterItsHomesLoseTheirDisksAtOnce` (sim) | [K174](bugs/k174-three-homes-lost.md) |
 | K172 (rest) | With 5% liars and two crashes, 0.59% of networks of 400 relays can lose acknowledged heads | open | expected to fail: `TestAHeadOutlivesTwoCrashesAtTheUnluckiestRelayOfFourHundred` (custody) | [K172](bugs/k172-one-liar-more.md) |
 | K171, K105 (rest) | An almanac head has its copies when acknowledged, but custody then frees it on the word of a holder that does not know that its page is damaged, or that lost it together with all its auditors and neighbours | open | expected to fail by chance: `TestCustodyFreesNoHeadOnTheWordOfHoldersWithADamagedPage` (sim); none for the lost contents | [K105](bugs/k105-page-just-after-loss.md) |
-| K613 (rest) | At the upgrade, a log with several keys gets one more budget for each past hour | open | expected to fail: `TestMarksOfAnEarlierReleaseAddUpThoughTheLogHasTwoKeys` (budget) | [k613](bugs/k613-upgrade-splits-a-count.md) |
-| K572 | A true head that is accused for want of a proof conflicts for good once its key is unlisted | open | `TestATrueHeadUnderAnUnlistedKeyConflictsNoMore` (client) | [k572](bugs/k572-accused-under-an-unlisted-key.md) |
-| K530 (rest) | Heads go uncounted if their home loses its disk, or stays down, within half a second | open | allowed to fail: `TestHeadsCountThoughTheirHomesLoseTheirDisksRightAfterKeepingThem` (sim) | [k530](bugs/k530-marks-lost-in-a-crash.md) |
-| K482 (rest) | An upgraded auditor whose pledge is ahead of its stored tip takes an old pin for a new one | open | expected to fail: `TestAnOldPinOverrulesNoTipOfAnUpgradedBackup` (sim) | [k482](bugs/k482-old-pin-at-the-upgrade.md) |
-| K378 (rest) | A restored auditor stays at its old tip, if the log is dark and no node can link that tip, or its pledge's key is removed. It is now unready, and says so | open | expected to fail: `TestABackupBelowAPledgeUnderARemovedKeyIsNotReady` (sim) | [k378](bugs/k378-backup-while-dark.md) |
-| K288 (rest) | A log that refuses some requests shows a `poll_error` four times as often (caused by the fix) | open | none | [k288](bugs/k288-refused-polls-are-repeated.md) |
-| K481 | A flood that fills the six minutes keeps other clients out | open | `TestAFloodThatOvershootsItsHalfKeepsNobodyElseOut` (relay) | [k481](bugs/k481-flood-beyond-its-half.md) |
-| K472 | `pollinate` misses shards of a private Rekor that its state names | partly fixed: a shard under another name than `baseUrl`, of which no head is held | `TestARekorsShardInUseIsKnownWithoutAHead` (cli) | [k472](bugs/k472-shards-that-the-state-names.md) |
+| K613 (rest) | With over five auditors, a log with several keys can get one more budget for a past hour at the upgrade | open | expected to fail: `TestMarksOfAnEarlierReleaseAddUpThoughTheLogHasTwoKeys` (budget) | [k613](bugs/k613-upgrade-splits-a-count.md) |
+| K378 (rest) | A restored auditor stays at its old tip, if the log is dark and no node can link that tip. It is unready, and says so | open: no node has the hashes that a fix needs | expected to fail: `TestABackupThatNobodyLinksToItsPledgeIsNotReady` (sim) | [k378](bugs/k378-backup-while-dark.md) |
+| K288 (rest) | A log that refuses some requests shows a `poll_error` four times as often (caused by the fix) | open | expected to fail: `TestALogThatRefusesSomeRequestsSeldomShowsAPollError` (sim) | [k288](bugs/k288-refused-polls-are-repeated.md) |
+| K481 | A flood that fills the six minutes keeps other clients out | open: two fixes played on the backlog made acknowledged heads late | expected to fail: `TestAFloodThatOvershootsItsHalfKeepsNobodyElseOut` (relay) | [k481](bugs/k481-flood-beyond-its-half.md) |
 | K434 | Once a busy log had shut down, no new auditor or disk got ready (caused by K236's fix) | partly fixed: a successor keeps only one auditor's last hashes of a retired log | `TestAuditorsAreReplacedAfterABusyLogHasRetired` (sim) | [k434](bugs/k434-last-tips-of-a-retired-log.md) |
 | K385 | A CT log's origin changes when its address gets another key | open | `TestACTLogKeepsItsOriginWhenItsAddressGetsAnotherKey` (loglist) | [k385](bugs/k385-renamed-ct-log.md) |
 | K375 | The upgrade from store format 2 takes withholding reports back | open: that store lacks what a sound fix needs | `TestAReportOfWithholdingOutlivesTheUpgradeOfAStoreOfFormat2` (sim) | [k375](bugs/k375-upgrade-clears-withholding.md) |
 | K351 | One 429 with a long `Retry-After` got an honest log reported | partly fixed: a log that has not grown within `withholding` is still reported | `TestOneLongPauseGetsNoGrowingLogReported`, `TestAGrowingLogThatRenewsItsLongPauseIsReported`; `TestOneLongPauseGetsNoIdleLogReported` is expected to fail (sim) | [k351](bugs/k351-one-long-pause.md) |
 | K332 | After an overload of 480 nodes, the last heads can take over a minute more than the backlog's work | open | `TestOverloadOf480NodesMakesNoWorkAndHidesNoFork` (sim) | [k332](bugs/k332-last-heads-of-a-backlog.md) |
 | K331 | On a full road an old fork can miss the simulation's 20 s (also at a584703; no promise broken) | open; no fix tried | `TestOverloadMakesNoWorkAndHidesNoFork` (sim) | [k331](bugs/k331-slow-trips-on-a-full-road.md) |
-| K330 | A site that cannot call out but can make all copies goes on acknowledging | open; simulation only, no fix tried | `TestAForkThatASiteAcknowledgesWhileItCannotCallOutGetsOut` (sim) | [k330](bugs/k330-site-makes-its-own-copies.md) |
 | K271 | A policy's key verified no note of a log with a bare ECDSA key | partly fixed: treepollen reads it back right; other programs still get only the CT key, as the format allows one line a key | `TestAPolicyTakesAllThatABareKeySigns`; marked: `TestAPolicysLineAloneVerifiesTheNotesOfABareKey` (head) | [k271](bugs/k271-policy-bare-key.md) |
 | K250 | Relays that could call only each other kept their leases and their forks | partly fixed: K330 is left | `TestASiteThatCannotCallOutLeavesItsHeadsToItsHeirs` (sim) | [k250](bugs/k250-no-way-out.md) |
-| K243 | Misdated evidence | partly fixed: a liar can backdate to 1970 | `TestOneRelayCannotBackdateEvidenceAtANodeThatCatchesUp` (ledger) | [k243](bugs/k243-misdated-evidence.md) |
 | K225 | A log that spoils 70% of its answers can have its hashes copied over a minute late | open | allowed to fail: `TestSurvivesHonestQuirks` (mirror) | [k225](bugs/k225-hashes-late-under-all-quirks.md) |
-| K223 | docs/promises.md states two rules that K181 and K171 break | open until those are fixed: the rules stand, and the page names the breaks | none | [contradictions](contradictions.md) |
+| K223 | docs/promises.md states two rules that K181 and K171 break | open until those are fixed: the rules stand, and the page names the breaks | none of its own: those of K181 and K171 | [contradictions](contradictions.md) |
 | K220 | A relay that reaches only one of 400 others can need over 40 s to find it, with no known bound | open: did not show in 80 runs | allowed to fail: `TestHeadsFindTheOneRelayInReach` (mix) | [k220](bugs/k220-one-relay-in-reach.md) |
-| K219 | CI met its 25 minutes only with warm caches | open | none | [ci-time](ci-time.md) |
+| K219 | CI met its 25 minutes only with warm caches | open | none: a figure of speed | [ci-time](ci-time.md) |
 | K216 | A client whose relays are all in a lost zone gets no acknowledgement. If all that answer have an old directory, a head under a new key is refused | open | expected to fail, for a part: `TestAHeadUnderANewKeyOpensThoughAllRelaysHaveAnOldDirectory` (client) | [threat-model](../docs/threat-model.md#limits-of-exposure) |
-| K215 | The median acknowledgement takes 114 ms, against about 16 at d59e502, and a core takes 5,400 new heads a second against 8,200 | open | none | [performance](../docs/performance.md) |
-| K214 | The goals for cost are missed: a cold hand-in takes 3.0 to 3.7 ms for 2, and a mature one 1.3 ms for 0.3 | open | none | [performance](../docs/performance.md) |
-| K213 | The goals at full size are missed: the worst fork took 40 s for 5, 97.6% of hand-ins were acknowledged in 1 s for 99.9%, and the busiest relay is overloaded on its one core | open | none | [performance](../docs/performance.md) |
+| K215 | The median acknowledgement takes 114 ms, against about 16 at d59e502, and a core takes 5,400 new heads a second against 8,200 | open | none: a figure of speed | [performance](../docs/performance.md) |
+| K214 | The goals for cost are missed: a cold hand-in takes 3.0 to 3.7 ms for 2, and a mature one 1.3 ms for 0.3 | open | none: a figure of speed | [performance](../docs/performance.md) |
+| K213 | The goals at full size are missed: the worst fork took 40 s for 5, 97.6% of hand-ins were acknowledged in 1 s for 99.9%, and the busiest relay is overloaded on its one core | open | none: a figure of speed | [performance](../docs/performance.md) |
 | K212 | A quorum of auditors that cosigns a hidden branch makes a client let go of its forked head | open | expected to fail: `TestAQuorumThatCosignsAHiddenBranchCannotTakeAVictimsHead` (client) | [k212](bugs/k212-quorum-on-a-hidden-branch.md) |
-| K211 | Public ports have no defence against floods from many addresses. Lying holders can turn their almanac pages off | open | none | [threat-model](../docs/threat-model.md#limits-of-operation) |
-| K210 | Behind an outgoing proxy, the guard on a log's redirects does not stop DNS rebinding. `logs import` asks whatever addresses a list has | open | none | [threat-model](../docs/threat-model.md#limits-of-operation) |
+| K211 | Public ports have no defence against floods from many addresses. Lying holders can turn their almanac pages off | open | expected to fail, for the first: `TestIdleConnectionsFromManyAddressesCloseNoSlowClientsUpload` (intake) | [threat-model](../docs/threat-model.md#limits-of-operation) |
+| K210 | Behind an outgoing proxy, the guard on a log's redirects does not stop DNS rebinding. `logs import` asks whatever addresses a list has | open | expected to fail, for the first: `TestARedirectsNameThatChangesItsAddressLeadsNoProxyInside` (source) | [threat-model](../docs/threat-model.md#limits-of-operation) |
 | K209 | A former keeper's stolen key convinces whoever has not seen the hand-over. A change of keepers that was given up stays valid. A node's old key counts while it overlaps | open | expected to fail, for a part: `TestAFormerKeepersKeyConvincesNoClientThatCanReachTheHandOver` (client) | [k209](bugs/k209-former-keepers-key.md) |
-| K208 | Whoever silences honest carriers for 2 s raises the liars' share of first hops. A relay that hears of a round late stands out | open | none | [mix](../docs/mix.md#limits) |
+| K208 | Whoever silences honest carriers for 2 s raises the liars' share of first hops. A relay that hears of a round late stands out | open | expected to fail, for the first: `TestSilencingHonestCarriersGivesALiarNoLargerShareOfFirstHops` (mix) | [mix](../docs/mix.md#limits) |
 | K207 | Smaller leaks: `/v1/heads` and the almanac show which old heads came, a home's question tells the log, a parcel's size hints at ML-DSA, `retry` and credit show activity, and carriers learn a backlog's length | open | expected to fail, for a part: `TestAnAuditorDoesNotShowWhichOldSizeCameOnceItsHeadIsFolded` (sim) | [k207](bugs/k207-roots-show-old-sizes.md) |
-| K206 | On a slow disk, the time of an answer shows that somebody brought a nearby old head. The caches are a second channel, not measured | open | none | [almanac](almanac.md) |
-| K205 | Places on the ring can be steered: by a false zone, by a name that d59e502 listed, or by a keeper that draws again | open | none | [threat-model](../docs/threat-model.md#the-chances-of-custody) |
+| K206 | On a slow disk, the time of an answer shows that somebody brought a nearby old head. The caches are a second channel, not measured | open | expected to fail, for the first: `TestTheVeilHidesWhetherASlowDiskWasRead` (blobs) | [almanac](almanac.md) |
+| K205 | Places on the ring can be steered: by a false zone, by a name that d59e502 listed, or by a keeper that draws again | open | expected to fail, for the keeper: `TestAKeeperCannotDrawAJoinersPlaceAgainUntilItLikesIt` (directory) | [threat-model](../docs/threat-model.md#the-chances-of-custody) |
 | K204 | Fifty addresses at 22 of 400 relays, or 22 liars, close rounds at will. After a lull, one liar can choose when a lone head leaves | open | expected to fail, for a part: `TestTheSameFiftyAddressesAtSeveralRelaysCloseNoRound` (mix) | [k204](bugs/k204-rounds-at-will.md) |
-| K203 | Hundreds of nodes on one machine take 35 to 45 s of all its cores to start | open | none | [the-beat](the-beat.md) |
+| K203 | Hundreds of nodes on one machine take 35 to 45 s of all its cores to start | open | none: a figure of speed | [the-beat](the-beat.md) |
 | K202 | A client's state grows while a log withholds. Above 256 auditors there is no full pollen, so one with its own choice of them may never let go | open | expected to fail, for a part: `TestTheStateStaysSmallWhileALogWithholds` (client) | [k21](bugs/k21-never-proven.md) |
 | K200 | Cosigning of a log stops until an operator acts, if two processes with one key followed two branches, or a thief's head was cosigned (K357) | open | expected to fail, for a part: `TestAPinAfterATheftNamesTheRemedyThatBringsCosigningBack` (witness) | [loose-chains](loose-chains.md), [g9](bugs/g9-polled-past-a-removed-key.md) |
 | K199 | An auditor can stay unready while most auditors are dead. While three are dead, `/v1/heads` cannot say that a head is nowhere. With no auditor, hand-ins end in `retry` | open | expected to fail, for a part: `TestARestartedAuditorGetsReadyWhileMostAuditorsAreDead` (sim) | [k199](bugs/k199-unready-beside-dead-auditors.md) |
-| K197 | While one of three auditors is away, a relay fills its budget, goes on pulling heads that it has no room for, and then answers only `retry` | open | expected to fail, for the pulling: `TestAFullRelayStopsPullingHeadsThatItHasNoRoomFor` (home) | [K197](bugs/k197-full-relay-goes-on-pulling.md) |
-| K196 | At 200 ML-DSA hand-ins a second on two cores, relays fall behind, lose their leases, and take 400 MiB for their 256 | open | none | [ml-dsa](ml-dsa.md) |
+| K196 | At 200 ML-DSA hand-ins a second on two cores, relays fall behind for good, lose their leases, and take about 300 MiB for their 256 | open | none: it shows only on real, full cores | [ml-dsa](ml-dsa.md) |
 | K195 | Auditors have no disk budget, so a log that withholds and signs without end fills their disks. A log can make every node keep 1 GB of evidence. A removed log's hashes stay for good | open | expected to fail, for a part: `TestALogThatWithholdsCannotFillAnAuditorPastItsDiskBudget` (sim) | [k195](bugs/k195-auditors-have-no-budget.md) |
 | K193 | Canaries miss a relay that spares them, drops only some heads or lies in tickets, and understate an old fork's time under overload | partly fixed: a restart clears no dropper | `TestARelayThatDropsStaysNamedWhenTheOnlyAuditorRestarts` (sim); none for the rest | [k193](bugs/k193-restart-clears-a-dropper.md) |
 | K190 | A log without a url can get two cosigned branches, by two first calls that both extend its pin, or if all holders of a departed auditor's pledge lose their disks before its successor starts | partly fixed: a vote outlives its voter's disk | `TestAChosenFirstHeadOutlivesTheDiskOfAVoter`; expected to fail: `TestTwoFirstCallsThatExtendAPinBeginOneBranch`, `TestADepartedAuditorsPledgeOutlivesDisksLostInTurn` (sim) | [k190](bugs/k190-two-first-branches.md) |
 | K188 | Relays refuse outsized heads, so their holder must make the evidence, and cannot if the log withholds. Clients fetch no piece over 320 KiB | open | expected to fail, for a part: `TestAnOutsizedHeadOpensAsRelaysOpenHeads` (head) | [formats](../docs/formats.md#outsized-heads) |
 | K187 | Some forks are held but not proven: one larger than the public tree, an old one whose log withholds, and those of the smallest trees without tiles | open | expected to fail, for a part: `TestAnOldForkIsProvenThoughItsLogHasBegunToWithhold` (sim) | [k187](bugs/k187-held-but-not-proven.md) |
-| K186 | With 4 to 6 relays, acknowledged heads wait while only one is up | partly fixed: a custodian now remembers an owner's silence over a restart | expected to fail: `TestTheLastOfFourRelaysGetsAnAcknowledgedForkOut` (sim); passes: `TestHeirsThatRestartOftenStillTakeOverFromADeadOwner` (custody) | [k186](bugs/k186-heirs-that-cannot-take-over.md) |
-| K185 | A head that begins to conflict while it rests in custody is not moved ahead. Where over a fifth of offers vanish, a burst's last heads leave slowly | open | none | [road-switch](road-switch.md), [road-flow-control](road-flow-control.md) |
-| K184 | Across a split, a one-way path through two relays took 226 s, and longer ones can pass ten minutes | open | none | [threat-model](../docs/threat-model.md#limits-of-exposure) |
-| K183 | With all nodes on one core, receipts nearly stop for 20 s after a partition heals, and then stay at a third | open | none | [mending-from-memory](mending-from-memory.md) |
+| K186 | With 4 to 6 relays, acknowledged heads wait while only one is up | open: by reasoning, no fix keeps a parcel from one custodian | expected to fail: `TestTheLastOfFourRelaysGetsAnAcknowledgedForkOut` (sim) | [k186](bugs/k186-heirs-that-cannot-take-over.md) |
+| K185 | A head that begins to conflict while it rests in custody is not moved ahead. Where over a fifth of offers vanish, a burst's last heads leave slowly | open | expected to fail, for the first: `TestAHeadThatBeginsToConflictInALongBacklogGoesAhead` (mix) | [road-switch](road-switch.md), [road-flow-control](road-flow-control.md) |
+| K184 | Across a split, a one-way path through two relays took 226 s, and longer ones can pass ten minutes | open | allowed to fail: `TestAOneWayPathThroughFortyRelaysCarriesEvidenceInTenMinutes` (feed, long) | [threat-model](../docs/threat-model.md#limits-of-exposure) |
+| K183 | With all nodes on one core, receipts nearly stop for 20 s after a partition heals, and then stay at a third | open | none: it shows only on real, full cores | [mending-from-memory](mending-from-memory.md) |
 | K182 | One liar that floods auditors can take half their time. Over 6,400 heads a second that one log does not answer for slow all logs | open | expected to fail, for the first: `TestOneOfFourRelaysTakesLittleOverAQuarterOfAFullRoad` (runner) | [K182](bugs/k182-one-relay-takes-half.md) |
-| K181 | A relay far past its capacity closes connections unread, also those that bring a fork | open | none | [overload](../docs/overload.md) |
-| K180 | Logs take equal turns in a backlog, so the busiest log's heads can wait five minutes on a slow road | open | none | [the-beat-goes-first](the-beat-goes-first.md) |
-| K179 | A relay's restart loses the heads that got `retry`, and forgets its crowd so far. One fork never came out that way | open | expected to fail: `TestARelaysRestartForgetsNoneOfItsCrowd`, `TestARelaysRestartLosesNoForkThatGotRetry` (sim) | [K179](bugs/k179-restart-forgets-a-crowd.md) |
-| K178 | At full size the network collapsed, and did not recover within the run: at a cold peak of 110,000 a second, with 1,000 nodes, and in a partition on slow machines. Not run since K250 to K253 were fixed | open | none | [full-scale](full-scale.md) |
-| K175 | `sign` assumes that all nodes are up and ready. An unsafe edition from a backup still spreads from a node that is as far behind | partly fixed: other nodes refuse the file | `TestAnEditionFromAnOldBackupIsNotTakenFromANodesFolder` (daemon); none for what is left | [k175](bugs/k175-unsafe-edition-from-a-file.md) |
+| K181 | A relay far past its capacity closes connections unread, also those that bring a fork | open | expected to fail: `TestARelayFarPastItsCapacityReadsAForkBeforeItHangsUp` (intake) | [overload](../docs/overload.md) |
+| K180 | Logs take equal turns in a backlog, so the busiest log's heads can wait five minutes on a slow road | open | expected to fail: `TestLaterHeadsOfOtherLogsKeepNoBusyLogsHeadForFiveMinutes` (backlog) | [the-beat-goes-first](the-beat-goes-first.md) |
+| K178 | At full size the network collapsed, and did not recover within the run: at a cold peak of 110,000 a second, with 1,000 nodes, and in a partition on slow machines. Not run since K250 to K253 were fixed | open | none: the `full-*` scenarios need many machines | [full-scale](full-scale.md) |
+| K175 | `sign` assumes that all nodes are up and ready. An unsafe edition from a backup still spreads from a node that is as far behind | partly fixed: other nodes refuse the file; a peer cannot tell the rest from a forced push | `TestAnEditionFromAnOldBackupIsNotTakenFromANodesFolder` (daemon); expected to fail: `TestAnEditionFromAnOldBackupIsNotTakenFromAPeer` (nodedir) | [k175](bugs/k175-unsafe-edition-from-a-file.md) |
 | K173 | A node on a backup says ready without what only silent nodes have, if all that answer are old too | open: its file shows that it looks like a power cut with one dead node | expected to fail: `TestABackupIsNotReadyWithoutAHeadThatOnlyASilentAuditorHas` (sim) | [K173](bugs/k173-backup-passes-for-whole.md) |
 | K163 | Slow first start beside a liar | its one known cause is fixed (K249); the 330 starts were not repeated | `TestACustodianThatIsCutOffFromALiveOwnerWaitsForNoHeir` (custody) | [k249](bugs/k249-heirs-of-a-live-owner.md) |
-| K145 (rest) | Past 2,048 pieces of evidence for a log, a new disk may get fewer back, and a piece may return with another second head | open | expected to fail: `TestWhoeverHasReadALongListHasAsManyPieces` (ledger) | [evidence](bugs/evidence-in-another-order.md) |
-| K100, K130, K134 (rest) | A proven head can show as unresolved: while no home with its link answers, at a new auditor if the log has gone back and only one other had polled the head, and at a restored auditor until its review | open | none | [k83](bugs/k83-led-onto-a-fork.md), [k82](bugs/k82-one-request-a-second.md), [k134](bugs/k134-restored-verdicts.md) |
+| K145 (rest) | Past 2,048 pieces of evidence for a log, a new disk may get fewer back if it has a piece that its source lacks, or only relays to ask. A piece may return with another second head | open | expected to fail: `TestWhoeverHasReadALongListHasAsManyPieces` (ledger) | [evidence](bugs/evidence-in-another-order.md) |
+| K100, K130, K134 (rest) | A proven head can show as unresolved: while no home with its link answers, at a new auditor if the log has gone back and only one other had polled the head, and at a restored auditor until its review | open | expected to fail: `TestAProofToAnUnpublishedTipCountsWhileItsHomeIsDown`, `TestANewAuditorKnowsAHeadThatOnlyOneOtherHadPolledBeforeTheLogWentBack`; allowed to fail: `TestAReadyAuditorOnANewDiskListsNoProvenHeadAmongTheUnresolved` (sim) | [k83](bugs/k83-led-onto-a-fork.md), [k82](bugs/k82-one-request-a-second.md), [k134](bugs/k134-restored-verdicts.md) |
 | K97 (rest) | While a log that lied to one auditor stays dark, every auditor calls that head consistent | open | expected to fail: `TestWhileALogIsDarkOnlyTheAuditorThatItLiedToCallsTheForkConsistent` (sim) | [k189](bugs/k189-kept-on-a-fork.md) |
-| K85 (rest) | Parcels that only a few custodians have wait until their wiped owner's link has taken them in: 280 s at 5 KB/s | open | none | [custody-second-look](custody-second-look.md) |
+| K85 (rest) | Parcels that only a few custodians have wait until their wiped owner's link has taken them in: 280 s at 5 KB/s | open | expected to fail: `TestParcelsThatFewCustodiansHaveDoNotWaitForTheirWipedOwnersSlowLink` (custody) | [custody-second-look](custody-second-look.md) |
 | K84 (rest) | An erased key share stays in its holder's files for two minutes, and in backups for good. With 4 to 6 relays, a kept parcel's shares cannot be erased. A stolen relay key opens kept parcels | open | expected to fail, for a part: `TestARelaysStolenKeyOpensNoParcelThatWasFreed` (custody) | [custody-files](custody-files.md), [custody](../docs/custody.md#limits) |
-| K82 (rest) | A log that allows one request a second is judged in up to 52 s, against 41 s at b7e22d2 | open | none | [k82](bugs/k82-one-request-a-second.md) |
-| K76 (rest) | Public pages stay green while one relay's own heads are stuck. A liar can hide its problem, or keep auditors' pages yellow | open | none | [k76](bugs/k76-green-while-stuck.md) |
+| K82 (rest) | A log that allows one request a second is judged in up to 52 s, against 41 s at b7e22d2 | open | allowed to fail: `TestALogThatAllowsAllAuditorsOneRequestASecondHasItsHeadsJudged` (sim) | [k82](bugs/k82-one-request-a-second.md) |
+| K76 (rest) | Public pages stay green while one relay's own heads are stuck. A liar can hide its problem, or keep auditors' pages yellow | open | expected to fail, for the first: `TestARelayWhoseOwnHeadsAreStuckShowsOnThePublicPages` (sim) | [k76](bugs/k76-green-while-stuck.md) |
 | K73 (rest) | `Add` gives a bystander no error for a later head of a branch that it knows to be forked | open | expected to fail: `TestAddWarnsABystanderOfALaterHeadOfTheHiddenBranch` (client) | [k73](bugs/k73-add-hid-a-known-fork.md) |
 | K72 (rest) | A client that runs no round between a fork and its log's removal never hears of the fork | open | expected to fail: `TestAClientHearsOfAForkWhoseLogWasRemovedBetweenItsRounds` (client) | [k72](bugs/k72-removal-ends-alarm.md) |
 | K69 (rest) | Colluding key holders can open a live relay's parcels in 0.04% of networks of 400. Under 80 relays, one zone or operator can have enough shares | open | expected to fail, for a part: `TestFivePercentOfRelaysOpenNoParcelWhereverTheyStand` (custody) | [custody-zones](custody-zones.md) |
-| K68 (cost) | After a lapse, 6 to 9 relays see the pending heads, and in about a third of lapses one is a liar | open | none | [k68](bugs/k68-lying-heirs.md) |
-| K61, K111 (rest) | The checker cannot see the loss of a few heads outside its sample, the number of copies, an early release in a busy network, or a hang under a minute | open | none | [checker](../docs/checker.md#what-it-cannot-see) |
-| K54 (clock) | After a large step of its clock a node is wrong for 15 to 30 minutes. A wild step that most auditors share is followed, and folds heads early | open | none | [k54](bugs/k54-editions-clock-cgo.md) |
+| K68 (cost) | After a lapse, 6 to 9 relays see the pending heads, and in about a third of lapses one is a liar | open | expected to fail: `TestALapseShowsAHeadToNoMoreThanThreeRelays` (custody) | [k68](bugs/k68-lying-heirs.md) |
+| K61, K111 (rest) | The checker cannot see the loss of a few heads outside its sample, the number of copies, an early release in a busy network, or a hang under a minute | open | expected to fail, for a part: `TestTheCheckerSeesAnEarlyReleaseInABusyNetwork` (check) | [checker](../docs/checker.md#what-it-cannot-see) |
+| K54 (clock) | After a large step of its clock a node is wrong for 15 to 30 minutes. A wild step that most auditors share is followed, and folds heads early | open | expected to fail: `TestACorrectedClockIsFollowedInTenMinutes`, `TestAWildStepThatAuditorsShareForAnHourIsNotFollowed` (daemon) | [k54](bugs/k54-editions-clock-cgo.md) |
 | K30, C11 (rest) | A log that tags with undated or falsely dated old heads is neither reported nor refused | partly fixed: it reads `unknown`. No rule can tell it from a replay | expected to fail: `TestALogThatTagsWithOldHeadsIsReported` (sim) | [k30](bugs/k30-tags-not-caught.md) |
-| C14 (rest) | Heads behind a stand-in can be short of copies until the next epoch | open | none | [c14](bugs/c14-stand-ins.md) |
-| B10 (rest) | A client gets no warning if every piece of evidence has a head that it cannot verify | open | expected to fail: `TestJavaScriptVerifiesEvidenceWhoseHeadHasSHA224` (test/clients) | [b10](bugs/b10-hidden-warning.md) |
-| F10 (rest) | After a lost disk, an auditor can count more forks than before; a date stays later if no holder answers | open | none | [F10](bugs/f10-forks-listed-again.md) |
-| I6 (rest) | If the directory has lost a log altogether, new disks in turn lose its hashes. Heads under a lost key go to no new disk, and their last holder tries one head of each arc | open | expected to fail: `TestTheHashesOfALogThatTheDirectoryHasLostOutliveNewDisksInTurn` (sim) | [I6](bugs/i6-disks-while-unlisted.md) |
-| Q5 (rest) | After a keeper's key is lost, the first `sign` checks no removals | open | expected to fail: `TestTheFirstEditionAfterALostKeyIsCheckedLikeAnyOther` (nodedir) | [q5](bugs/q5-first-edition-unchecked.md) |
-| U3 (rest) | A relay can keep a backlog that its uplink cannot carry in ten minutes, since the link's trial stops growing at a backlog of 80 to 330 MB | open | none | [u3](bugs/u3-slow-uplink.md) |
+| C14 (rest) | Heads behind a stand-in can be short of copies until the next epoch | open: a fix was built and backed out | expected to fail: `TestACustodianThatReturnsKeepsItsStandInUntilItHasTheNext` (custody) | [c14](bugs/c14-stand-ins.md) |
+| F10 (rest) | After a lost disk, auditors can count more forks than before | open | expected to fail: `TestANewDiskThatWasCutOffCountsNoMoreForks` (sim) | [F10](bugs/f10-forks-listed-again.md) |
+| I6 (rest) | Heads under a lost key go to no new disk, and their last holder tries one head of each arc. A lost log's hashes beyond the pledge count only once the log answers | open | expected to fail, for the new disk's heads: `TestANewDiskGetsTheHeadsUnderAKeyThatTheDirectoryHasLost` (sim) | [I6](bugs/i6-disks-while-unlisted.md) |
+| U3 (rest) | A relay can keep a backlog that its uplink cannot carry in ten minutes, since the link's trial stops growing at a backlog of 80 to 330 MB | open | expected to fail, by the trial's size alone: `TestAnUplinkThatPassesItsTrialCarriesAnyBacklogInTenMinutes` (custody) | [u3](bugs/u3-slow-uplink.md) |
 | U3 (cost) | A flood of valid heads can cost a live relay on a slow link its lease. Its heirs then read its pending heads, with no crowd | open | allowed to fail: `TestAFloodOnASlowUplinkShowsNoPendingHeadToHeirs` (sim) | [u3](bugs/u3-slow-uplink.md) |
-| M1, S8, W6 | Closed only by ending support: clients of b7e22d2 fill up and can miss a fork. In an upgrade, old and new nodes do not talk, so forks wait for its end | open | none | [m1](bugs/m1-old-clients.md) |
-| K159 | On full cores, an edition starts an overload that outlasts it | open: a serving node now paces its pulls, but the overload still shows | none for the overload; `zones/third-replaced` with 40 nodes at 250 a second on three cores | [K159](bugs/k159-an-edition-lifts-every-brake.md) |
+| M1, S8, W6 | Closed only by ending support: clients of b7e22d2 fill up and can miss a fork. In an upgrade, old and new nodes do not talk, so forks wait for its end | open | expected to fail, for a part: `TestAClientThatIgnoresTicketsGetsItsOldHeadProven` (relay) | [m1](bugs/m1-old-clients.md) |
+| K159 | On full cores, an edition starts an overload that outlasts it | open: a serving node paces its pulls, and two changes to `Keep` brought no gain | none, since it needs real cores; `zones/third-replaced` with 40 nodes at 350 a second on three cores | [K159](bugs/k159-an-edition-lifts-every-brake.md) |
 | K142 | An auditor that restarted soon after a network's founding waited for a dead relay | fixed, unless d59e502 founded it or the auditor lost its disk in those seconds: then it cannot know | `TestAnAuditorCountsTheNewDisksBesideWhichItCaughtUp` (feed) | [k142](bugs/k142-half-founded.md) |
 | K141 | At full size, a slow log multiplies the auditors' work, and can take one past its 1 GiB | partly fixed: every auditor still examines and compares each unresolved head | `TestASlowLogGetsEachQuestionOnceAndFewAtATime`; the rest has no test | [slow log](a-slow-log-got-more-work.md) |
-| K48 | With too few cores the network falls behind, and forks wait | open: the scenarios no longer excuse it; on one core 8 of 11 overload cases miss a goal | expected to fail: `TestAFullRelayReadsAForkThatItsMirrorCannotJudge` (intake) | [k48](bugs/k48-overload.md) |
+| K48 | With too few cores the network falls behind, and forks wait | open: the scenarios no longer excuse it; on one core 8 of 11 overload cases miss a goal | expected to fail: `TestAFullRelayReadsAnOldForkBehindThousandsOfClients` (intake) | [k48](bugs/k48-overload.md) |
 | K132 | An auditor keeps a lying relay's heads without a bound | open | expected to fail: `TestARelayCannotBringAnAuditorUnstampedHeadsWithoutEnd` (home) | [gaps](store-gaps.md) |
 | K89 | A small shortage starves the busiest relays, and a slow door kept a burst's first clients waiting | the door is fixed; the road partly: the busiest relay is 39 to 45 s behind, and was 67 | expected to fail: `TestACrowdedRoadStarvesNoRelay` (mix); `TestTheFirstClientsOfABurstAreServedWithinASecond` (intake), `TestAHeadThatIsDrawnAgainKeepsItsPlace` (flow) | [k89](bugs/k89-shortage.md) |
 | K70 | After a burst or an outage, the backlog sustained itself | partly fixed: it shrinks, but near capacity the busiest relay drains too slowly (K89), and on one core the store's mending after a partition held up the drain (no test) | `TestALateReceiptCountsOnce` (flow), `TestOverloadMakesNoWorkAndHidesNoFork` (sim) | [switch](road-switch.md), [cases](overload-cases.md) |
@@ -132,7 +133,41 @@ The [threat model](../docs/threat-model.md#what-no-design-avoids) argues that no
 
 | Id | What happens | State | Test | Journal |
 |---|---|---|---|---|
-| K798 | After the upgrade, a staying auditor was unready while another was leaving (caused by K790's fix) | fixed | none; checked on real processes | [k798](bugs/k798-a-staying-auditor-waits.md) |
+| K921 | A relay with a new disk was ready before a leaver had replaced its copies | fixed | `TestALeaversHeadsOutliveNewDisksInTurn` (custody) | [K921](bugs/k921-new-disks-beside-a-leaver.md) |
+| K920 | With up to six relays staying, a leaver's heads had only two copies at its removal, and two more losses at that moment lost them | fixed | `TestALeaversHeadsSurviveTwoLossesAtItsRemoval`, `TestALeaverIsReadyWithThreeCopiesAndNoFewer` (custody) | [K920](bugs/k920-a-leavers-third-copy.md) |
+| K885 | A removed auditor confirmed evidence that it could not spread | fixed | `TestARemovedAuditorDoesNotConfirmEvidence` (sim) | [K885](bugs/k885-evidence-at-a-removed-auditor.md) |
+| K884 | After any edition, a misled auditor stayed on the fork of a CT or Sigsum log | fixed | `TestLatestOpensAHeadUnderTheEditionThatItIsGiven` (source) | [K884](bugs/k884-a-poll-under-an-old-edition.md) |
+| K883 | A relay that reached no auditor listed no forks, as if it knew | fixed | `TestARelayThatReachesNobodyGivesNoAllClear`, `TestRelaysThatReachOnlyEachOtherGiveNoAllClear` (sim) | [K883](bugs/k883-a-lone-relay-gives-an-all-clear.md) |
+| K882 | A forked head was never proven if its first home followed that fork | fixed | `TestAForkedHeadIsProvenThoughItsFirstHomeFollowsThatFork` (sim) | [K882](bugs/k882-a-misled-first-home.md) |
+| K881 | After a partition, heirs' copies closed relays' doors and took the busiest relay's turns | fixed | `TestInheritedHeadsNeitherCloseTheDoorNorWinTurnsUntilTheyHaveWaited` (mix) | [K881](bugs/k881-heirs-copies-crowd-out-clients.md) |
+| K880 | After a partition no round closed for 7 to 11 s, and a backlog grew | fixed | `TestRoundsResumeWithinHalfALeaseOfLosingTheGatherersSide` (mix) | [K880](bugs/k880-rounds-stop-after-a-cut.md) |
+| K862 | An overload simulation panicked at its end, about one run in twenty (tests only) | fixed | `TestAForkThatTheMirrorRefutesAfterItsRetryPassesTheBacklog` (sim) | [K862](bugs/k862-overload-simulation-ends-early.md) |
+| K861 | A restart ended the pollen of a dark log whose last head had reached half of the auditors | fixed for restarts | `TestThePollenOutlivesARestartWhenHalfOfTheAuditorsHaveALaterHead` (sim) | [K861](bugs/k861-half-have-the-last-head.md) |
+| K860 | An auditor that left a fork did not take back the heads that it had folded on it, and two lost disks lost them | fixed for after the lie | `TestAnAuditorThatLeavesAForkTakesBackTheHeadsThatItFoldedOnIt` (sim) | [K860](bugs/k860-folded-on-a-fork.md) |
+| K841 | The privacy probe's test was blind to leaks in hand-ins of one head | fixed | `TestAProbeLearnsNothingFromAnswersOrTickets` (relay) | [K841](bugs/k841-probe-blind-to-lone-heads.md) |
+| K840 | The rig's checker took `linked` and `contested` where a final verdict was due (caused by K83's fix) | fixed | `TestAVerdictIsProvisionalOnlyAboveWhatItsAuditorHasCosigned` (check) | [K840](bugs/k840-checker-took-provisional-verdicts.md) |
+| K823 | New relays that started before the new auditors gave an all-clear, though leavers had a fork | fixed while a leaving auditor answers | `TestNewRelaysThatStartBeforeTheNewAuditorsGiveNoAllClear` (sim) | [K823](bugs/k823-new-relays-before-new-auditors.md) |
+| K822 | A second edition after a pin kept auditors on a thief's branch | fixed | `TestAuditorsFollowThePinPastAThiefThoughAnotherEditionComesAtOnce` (sim) | [K822](bugs/k822-an-edition-after-the-pin.md) |
+| K821 | A relay whose rekey was undone could not open its own parcels, and lost its lease | fixed | `TestANodeWorksWithBothKeysThatItsEntryNames` (nodedir) | [K821](bugs/k821-an-undone-rekey.md) |
+| K820 | A node that was out of reach at its removal gave an all-clear for good | fixed, after about 20 s | `TestANodeThatMissedItsRemovalGivesNoAllClear` (sim) | [K820](bugs/k820-a-removal-that-was-missed.md) |
+| K807 | `verify` did not say that it had read one page of several | fixed: it says so; the documented command still reads one page | `TestVerifyReadsEveryFileThatCarriesEvidence` (cli) | [K807](bugs/k807-verify-of-one-page.md) |
+| K806 | Tabs whose wrapper encodes localStorage lost heads (caused by K730's second fix) | fixed | `TestTabsWhoseWrapperEncodesLocalStorageLoseNoHead` (test/clients) | [K806](bugs/k806-tabs-with-an-encoding-wrapper.md) |
+| K805 | `pollinate` exited 0 though no node gave the directory | fixed | `TestPollinateFailsIfNoNodeGivesTheDirectory` (cli) | [K805](bugs/k805-no-directory-no-error.md) |
+| K804 | Import passed a base whose CT key a skipped log has too | fixed | `TestImportFailsIfASkippedCTLogHasTheKeyOfOneInTheBase` (cli) | [K804](bugs/k804-a-skipped-twin.md) |
+| K803 | The documented JavaScript ran no round after a full storage or a bad file | fixed | `TestTheDocumentedJavaScriptRunsItsRoundAfterAnyError` (test/clients) | [K803](bugs/k803-the-example-skips-its-round.md) |
+| K802 | The JavaScript client did nothing in a page that is denied locks | fixed | `TestJavaScriptHoldsAHeadWhereThePageIsDeniedLocks` (test/clients) | [K802](bugs/k802-a-page-without-locks.md) |
+| K801 | A round that was cut short accused a bystander's true head (caused by K360's fix) | fixed | `TestARoundThatIsCutShortAccusesNoHead` (client) | [K801](bugs/k801-a-round-cut-short-accuses.md) |
+| K800 | A client that could not fetch the news of a fork gave an all-clear, and `check` passed its site | fixed | `TestARumourFailsARoundOnlyIfNoRelayGivesItsList`, `TestAClientWhoseQueryIsDroppedHearsOfAFork` (client) | [K800](bugs/k800-news-that-never-came.md) |
+| K743 | JavaScript clients of two networks on one storage replaced each other's directory and turn of relays | fixed | `TestJavaScriptClientsOfTwoNetworksKeepTheirOwnDirectoriesAndTurns` (test/clients) | [K743](bugs/k743-two-networks-on-one-storage.md) |
+| K574 | One JavaScript client's stuck storage held up the program's others | fixed | `TestInJavaScriptAStuckStorageHoldsUpNoOtherClient`, `TestInJavaScriptALateWriteOverwritesNoHeadThatWasSaved` (test/clients) | [K574](bugs/k574-a-stuck-storage.md) |
+| K330 | A fork that a site acknowledged while it could not call out stayed in | fixed, unless too few key holders are outside | `TestAForkThatASiteAcknowledgesWhileItCannotCallOutGetsOut` (sim) | [k330](bugs/k330-site-makes-its-own-copies.md) |
+| K243 | Misdated evidence; one relay could backdate a fork | fixed for listed logs | `TestOneRelaysDateDoesNotCountAtANewDisk` (sim), `TestOneRelayCannotBackdateEvidenceAtANodeThatCatchesUp` (ledger) | [k243](bugs/k243-misdated-evidence.md) |
+| K197 | A full relay went on pulling heads that it had no room for | fixed; its clients still get `retry` while an auditor is away | `TestAFullRelayStopsPullingHeadsThatItHasNoRoomFor` (home) | [K197](bugs/k197-full-relay-goes-on-pulling.md) |
+| K179 | A relay's restart lost the heads that got `retry` | fixed, but for a crash's last second | `TestARelaysRestartLosesNoForkThatGotRetry` (sim) | [K179](bugs/k179-restart-forgets-a-crowd.md) |
+| K48 (old fork) | A full relay dropped every old fork unread | fixed for about 2,000 heads, shared among addresses | `TestAFullRelayReadsAForkThatItsMirrorCannotJudge` (intake) | [k48](bugs/k48-overload.md) |
+| F10 (silent holders) | A fork kept a later date if no holder answered at once | fixed | `TestAForkGetsItsDateBackThoughNoHolderAnswersAtFirst` (sim) | [F10](bugs/f10-forks-listed-again.md) |
+| I6 (hashes) | New disks in turn lost the hashes of a log that the directory had lost | fixed | `TestTheHashesOfALogThatTheDirectoryHasLostOutliveNewDisksInTurn` (sim) | [I6](bugs/i6-disks-while-unlisted.md) |
+| K798 | After the upgrade, a staying auditor was unready while another was leaving (caused by K790's fix) | fixed | `TestAnUpgradedAuditorWhoseWitnessCallsPassedItsPollsIsReadyBesideALeaver` (sim) | [k798](bugs/k798-a-staying-auditor-waits.md) |
 | K797 | A new key and a true pin made all auditors leave their branch (caused by K357's fix) | fixed | `TestANewKeyAndATruePinMakeNobodyLeaveWhileProofsAreDown` (sim) | [k797](bugs/k797-leaving-without-a-fork.md) |
 | K796 | A plain restart left an auditor unready, as if on a backup (caused by K378's fix) | fixed | `TestAPledgeThatACallTookPastTheTipIsNotTakenForABackups` (sim) | [k796](bugs/k796-a-call-past-the-tip.md) |
 | K795 | Restarts spread a fork of an idle log (caused by K792's fix) | fixed | `TestRestartsSpreadNoForkOfAnIdleLog` (sim) | [k795](bugs/k795-new-at-every-restart.md) |
@@ -150,14 +185,14 @@ The [threat model](../docs/threat-model.md#what-no-design-avoids) argues that no
 | K746 | An auditor on a forked, retired log's other branch never got ready on a new disk | fixed | `TestAuditorsOnTwoBranchesOfARetiredLogGetReadyOnNewDisks` (sim) | [K746](bugs/k746-other-branch-never-ready.md) |
 | K745 | New auditor disks forgot which heads were polled, so a dark log lost its pollen | fixed | `TestThePollenOfADarkLogOutlivesItsBlocksAndNewDisks` (sim) | [K745](bugs/k745-new-disks-forget-polls.md) |
 | K744 | A keeper's hand-over failed while a node's keys overlapped | fixed | `TestAHandOverNotesBothKeysOfAnOverlap` (directory) | [k744](bugs/k744-hand-over-in-an-overlap.md) |
-| K742 | A removed node that still ran gave an all-clear for good | fixed | `TestARemovedNodeIsNotReady` (sim) | [k742](bugs/k742-a-removed-node-gives-an-all-clear.md) |
+| K742 | A removed node that still ran gave an all-clear for good | fixed | `TestARemovedNodeIsNotReady`, `TestARemovedRelayAnswersATicketThatWantsAllCosigners` (sim) | [K742](bugs/k742-a-removed-node-gives-an-all-clear.md) |
 | K741 | After any fork of a log without tiles, successors behind an older head were ready without the leavers' hashes | fixed | `TestAnOldForkEndsNoWaitOfASuccessorWhoseOlderTipNobodyCanPlace` (sim) | [k741](bugs/k741-dispute-taken-for-a-root.md) |
 | K740 | New disks in turn lost the report of tagging on an unlisted log | fixed | `TestAReportOfTaggingOutlivesNewDisksWhileItsLogIsUnlisted` (sim) | [K740](bugs/k740-report-of-an-unlisted-log.md) |
-| K739 | A new conflict was told only after the wait for the client's other heads | fixed | `TestNoOtherHeadsWaitDelaysANewConflict` (client) | [k739](bugs/k739-conflict-waits-for-others.md) |
-| K738 | The documented `verify` command saw only the first page of forks | fixed | none; only an example changed | [k738](bugs/k738-verify-saw-one-page.md) |
+| K739 | A new conflict was told only after the wait for the client's other heads | fixed | `TestNoOtherHeadsWaitDelaysANewConflict` (client), `TestInJavaScriptOnlyTheFirstConflictEndsTheWaitForOtherHeads` (test/clients) | [K739](bugs/k739-conflict-waits-for-others.md) |
+| K738 | The documented `verify` command saw only the first page of forks | fixed | `TestTheDocumentedVerifyCommandsAskForAllOfOneLogsForks` (cli) | [K738](bugs/k738-verify-saw-one-page.md) |
 | K737 | JavaScript refused a CT head with a spare byte after its signature | fixed | `TestInJavaScriptBytesAfterACTHeadsSignatureHideNoHead` (test/clients) | [k737](bugs/k737-spare-bytes-in-javascript.md) |
 | K736 | A witness's cosignature of an irregular head did not verify | fixed | `TestTheCosignatureOfAnIrregularHeadVerifiesOnTheLogsText` (witness) | [k736](bugs/k736-cosignature-of-an-irregular-head.md) |
-| K734 | A quoted head, or one in wrapped base64, was lost in silence from joined files | fixed | `TestNoHeadOfJoinedFilesIsLostInSilence` (test/clients) | [k734](bugs/k734-quoted-or-wrapped-heads.md) |
+| K734 | A head behind a prefix, or in wrapped base64, was lost in silence from joined files | fixed | `TestAHeadBehindAnyPrefixIsNotLostInSilence`, `TestNoHeadOfJoinedFilesIsLostInSilence` (test/clients) | [K734](bugs/k734-quoted-or-wrapped-heads.md) |
 | K733 | `verify` refused the evidence that `pollinate` had saved for a private Rekor | fixed, but for standard input | `TestEachCommandKnowsTheShardOfAPrivateRekorThatItsFilesName` (cli) | [k733](bugs/k733-verify-and-a-private-rekor.md) |
 | K732 | A held irregular head was set aside when its log's next key was listed | fixed | `TestAStoredIrregularHeadOpensUnderTheNextKey` (test/clients) | [k732](bugs/k732-irregular-head-and-the-next-key.md) |
 | K731 | JavaScript could not reopen an irregular head that it had stored | fixed | `TestJavaScriptCanReopenAnIrregularHeadThatItHasStored` (test/clients) | [k731](bugs/k731-irregular-head-never-reopened.md) |
@@ -199,7 +234,7 @@ The [threat model](../docs/threat-model.md#what-no-design-avoids) argues that no
 | K630 | A restarted auditor backdated a cosignature | fixed | `TestARestartBackdatesNoCosignature` (witness) | [k630](bugs/k630-backdated-cosignature.md) |
 | K620 | The JavaScript client counted leaving auditors towards its quorum | fixed | `TestNeitherClientCountsALeavingAuditorTowardsItsQuorum`, `TestJavaScriptDrawsNoLeavingRelay` (test/clients) | [k620](bugs/k620-javascript-counts-leavers.md) |
 | K614 | A report of tagging lost the heads that got another name | fixed | `TestAReportKeepsAHeadThatGetsAnotherName` (sim) | [k614](bugs/k614-report-loses-renamed-heads.md) |
-| K613 | The upgrade dropped a past hour's count of tags | fixed for logs with one key | `TestMarksOfAnEarlierReleaseAddUpWithNewOnes` (budget) | [k613](bugs/k613-upgrade-splits-a-count.md) |
+| K613 | The upgrade dropped a past hour's count of tags | fixed for logs with one key, and for all with up to five auditors | `TestMarksOfAnEarlierReleaseAddUpWithNewOnes` (budget), `TestMarksOfAnEarlierReleaseCountThoughTheLogHasTwoKeys` (sim) | [k613](bugs/k613-upgrade-splits-a-count.md) |
 | K612 | Replacing auditors ended the pollen of a log that had shut down | fixed for auditors that leave; see K615 | `TestThePollenOfALogThatHasShutDownOutlivesAuditorsThatLeave` (sim) | [k612](bugs/k612-leavers-end-pollen.md) |
 | K611 | The recovery from a theft lost the hashes of true folded heads | fixed; for a log with no url, see K616 | `TestTrueHashesOutliveAThiefsBranch` (sim) | [k611](bugs/k611-true-hashes-below-a-theft.md) |
 | K610 | Verdicts outlived the branch that a pin replaced, and a fork that was folded on it was lost | fixed | `TestAForkThatWasConsistentWithAThiefsBranchIsProvenAfterThePin`, `TestAForkThatOnlyItsHomesKeepIsProvenAfterThePin`, `TestAForkThatWasFoldedOnAThiefsBranchIsProvenAfterThePin` (sim) | [k610](bugs/k610-verdicts-outlive-their-branch.md) |
@@ -225,12 +260,12 @@ The [threat model](../docs/threat-model.md#what-no-design-avoids) argues that no
 | K542 | One almanac reply could update a log 32,768 times | fixed | `TestAReplyUpdatesEachLogOnce` (almanac) | [k542](bugs/k542-updates-of-one-log.md) |
 | K541 | A lying relay could keep a pull going for good | fixed | `TestAPullEndsThoughARelaysEmptyPagesDoNot` (replica) | [k541](bugs/k541-endless-pull.md) |
 | K540 | A peer's message of 4 MiB decoded to 508 MiB | fixed | `TestListsInListsAreBoundedTogether` (peer) | [k540](bugs/k540-lists-in-lists.md) |
-| K530 | Heads went uncounted if their home crashed right after keeping them | fixed | `TestHeadsCountThoughTheirHomesCrashRightAfterKeepingThem` (sim) | [k530](bugs/k530-marks-lost-in-a-crash.md) |
+| K530 | Heads went uncounted if their home crashed, lost its disk or stayed down right after keeping them | fixed | `TestHeadsCountThoughTheirHomesCrashRightAfterKeepingThem`, `TestHeadsCountThoughTheirHomesLoseTheirDisksRightAfterKeepingThem`, `TestHeadsCountThoughTheirHomesStayDownRightAfterKeepingThem` (sim) | [k530](bugs/k530-marks-lost-in-a-crash.md) |
 | K513 | After a true pin was added, successors cosigned a fork | fixed | `TestANewPinLetsNoSuccessorCosignAFork` (sim) | [k513](bugs/k513-new-pin-hides-pledges.md) |
 | K512 | Behind an old checkpoint, successors were ready without their leavers' later hashes | fixed | `TestASuccessorBehindAStaleCheckpointWaitsForItsLeaversTip` (sim) | [k512](bugs/k512-successor-behind-a-stale-log.md) |
 | K511 | Once a log had forked, successors were ready without its hashes | fixed | `TestAnOldForkEndsNoWaitForALeaversHashes` (sim) | [k511](bugs/k511-old-fork-ends-the-wait.md) |
 | K510 | A polled fork was dropped while the judge was slow | fixed | `TestAForkThatIsPolledOnceWaitsForASlowJudge` (mirror) | [k510](bugs/k510-dropped-poll.md) |
-| K482 | An upgraded store takes an old pin for a new one | fixed | `TestAnOldPinOverrulesNoTipOfAnUpgradedStore` (sim) | [k482](bugs/k482-old-pin-at-the-upgrade.md) |
+| K482 | An upgraded store or backup took an old pin for a new one | fixed | `TestAnOldPinOverrulesNoTipOfAnUpgradedStore`, `TestAnOldPinOverrulesNoTipOfAnUpgradedBackup`, `TestAnOldPinOverrulesNoTipOfAStoreThatLacksItsLink` (sim) | [k482](bugs/k482-old-pin-at-the-upgrade.md) |
 | K458 | A lying heir's junk pushed out an owner's dormant heads | fixed | `TestWhatALiarSealsUnderAnOwnersOldKeyDisplacesNoDormantHead` (custody) | [k458](bugs/k458-sealed-under-an-old-key.md) |
 | K452 | Nobody replaced the copies of a crashed sole heir's bequest | fixed | `TestAnEstateThatNobodyCanAdoptOutlivesItsSoleHeirsCrash` (custody) | [k452](bugs/k452-sole-heir-crashes.md) |
 | K433 | A log whose url stayed below its last witnessed head could lose its pollen | fixed | `TestPollenBelowAWitnessedHeadOutlivesNewKeys` (witness) | [k433](bugs/k433-pollen-below-a-witnessed-head.md) |
@@ -242,7 +277,7 @@ The [threat model](../docs/threat-model.md#what-no-design-avoids) argues that no
 | K412 | `directory pull` left an edited source, and named a backup that it had not made | fixed | `TestPullOfTheSameEditionRewritesAnEditedSource` (cli) | [k412](bugs/k412-pull-of-same-edition.md) |
 | K410 | An owner freed acknowledged heads of an unlisted log | fixed | `TestAnOwnerKeepsItsAcknowledgedHeadsWhileTheirLogIsUnlisted` (custody) | [k410](bugs/k410-dormant-heads-freed.md) |
 | K380 | A log that had shut down lost its pollen if most auditors got keys with no overlap at once | fixed while most keep their disks | `TestThePollenOfALogThatHasShutDownOutlivesLostKeys` (witness) | [k380](bugs/k380-lost-keys-end-idle-pollen.md) |
-| K378 | A restored backup loses the proofs of a dark log | fixed, unless no node knows the backup's size any more, or the pledge's key is removed | `TestAnAuditorsBackupIsAsGoodAsAnEmptyDiskWhileItsLogIsDark`, `TestBackupsAreAtTheirPledgesOnceTheyAreReady` (sim) | [k378](bugs/k378-backup-while-dark.md) |
+| K378 | A restored backup lost the proofs of a dark log | fixed, unless no node knows the backup's size any more | `TestBackupsAreAtTheirPledgesOnceTheyAreReady`, `TestABackupRegainsAPledgeUnderARemovedKey` (sim) | [k378](bugs/k378-backup-while-dark.md) |
 | K372 | `check` passed a relay that got no hand-ins | fixed | `TestTheHandInFailsIfARouteDoesNotReachTheRelay` (checkup) | [k372](bugs/k372-check-passes-broken-proxy.md) |
 | K301 | Two liars could keep a restarted custodian unready for up to 20 minutes | fixed | `TestTwoLiarsCannotSpendTheAllowanceThatARestartWaitsFor` (custody) | [k301](bugs/k301-two-liars-delay-a-restart.md) |
 | K288 | A log that refused every poll got more requests than a healthy one | fixed | `TestALogThatRefusesEveryPollIsNotAskedMoreForThat` (sim) | [k288](bugs/k288-refused-polls-are-repeated.md) |
@@ -581,7 +616,7 @@ The [threat model](../docs/threat-model.md#what-no-design-avoids) argues that no
 | Q2 | An auditor that joined took a client's fork for its branch | fixed | `TestAJoinerTakesNoForkForItsBranchBeforeAnOlderAuditorHasAnswered` (sim) | [q2](bugs/q2-joiner-takes-a-fork.md) |
 | Q3 | With one auditor, new disks in turn lost folded heads | fixed | `TestWithOneAuditorNewDisksInTurnLoseNoHeadPastTheWindow` (sim) | [q3](bugs/q3-one-auditor-folds.md) |
 | Q4 | Removing a relay raised false alerts, which silenced true ones | fixed | `TestARelayCallsMendingAProblemOnlyIfItLasts` (sim), `TestOneProblemSilencesNoOther` (alert) | [q4](bugs/q4-false-problem.md) |
-| Q5 | A new keeper's first `sign` skipped the check on removals | fixed after a hand-over; after a lost key there is nothing to check against | `TestANewKeepersFirstEditionIsCheckedLikeAnyOther` (nodedir) | [q5](bugs/q5-first-edition-unchecked.md) |
+| Q5 | A new keeper's first `sign` skipped the check on removals | fixed, also after a lost key, unless the edition has no places or a key is typed over | `TestANewKeepersFirstEditionIsCheckedLikeAnyOther`, `TestTheFirstEditionAfterALostKeyIsCheckedLikeAnyOther` (nodedir) | [q5](bugs/q5-first-edition-unchecked.md) |
 | Q6 | An edition that replaced all auditors stayed at one relay | fixed | `TestAnEditionThatReplacesTheOnlyAuditorReachesEveryRelay` (sim) | [q6](bugs/q6-edition-stuck.md) |
 | Q7 | Auditors of a busy network raised `quiet` | fixed | `TestAuditorsAreQuietOnlyWithoutCrowds` (sim) | [q7](bugs/q7-false-quiet.md) |
 | Q9, E5 | With under three auditors, a relay that took over the copies said ready without them | fixed | `TestARelayThatBecomesASpareIsRestoredOnlyWithItsCopies` (home) | [q9](bugs/q9-new-spares.md) |
@@ -654,7 +689,7 @@ The [threat model](../docs/threat-model.md#what-no-design-avoids) argues that no
 | A7 | A stop kept an auditor's last unresolved heads and refused proofs from the others | fixed | `TestRefusedHeadsReachEveryAuditorThoughTheirsStopsAtOnce`, `TestARefusedProofReachesEveryAuditorThoughItsOwnStopsAtOnce` (sim) | [a7](bugs/a7-heads-lost-with-an-unsealed-block.md) |
 | A8 | With a tick of about 48 s or more, no head reached an auditor | fixed | `TestTheLongestTickKeepsNoForkFromTheAuditors` (sim), `TestNoTickMakesALullOutlastTheTenMinutes` (round) | [a8](bugs/a8-long-tick.md) |
 | A9 | Replays of old heads, or one head far ahead, stopped the pollen of a witnessed log without a `url` for an hour | fixed | `TestNeitherReplaysNorAHeadFarAheadStopThePollenOfAWitnessedLog` (sim) | [a9](bugs/a9-replays-stop-witnessed-pollen.md) |
-| B10 | A forked log could switch off its warning with one more head that some clients cannot verify | fixed while an ordinary piece, or for a victim a recent regular head, exists | `TestALaterPieceThatSomeClientsCannotVerifyHidesNoOther` (ledger), `TestJavaScriptVerifiesEvidenceWithALongIrregularHead` (clients), `TestEvidenceSetsAForkAgainstARegularHeadIfThereIsOne` (sim) | [b10](bugs/b10-hidden-warning.md) |
+| B10 | A forked log could switch off its warning with heads that some clients cannot verify | fixed | `TestALaterPieceThatSomeClientsCannotVerifyHidesNoOther` (ledger), `TestJavaScriptVerifiesEvidenceWhoseHeadHasSHA224` (test/clients) | [B10](bugs/b10-hidden-warning.md) |
 | B7 | One relay with an old directory made clients drop a forked head under a log's new key | fixed; a Go program must call `Client.OpenHeld` | `TestPollinateLooksPastARelayWithAnOldDirectory` (cli), `TestOpenHeldAsksOnUntilTheHeadOpens` (client), `TestJavaScriptLooksPastARelayWithAnOldDirectory` (clients) | [b7](bugs/b7-old-directory.md) |
 | B8 | Joined files lost a forked head in silence | fixed | `TestJoinedFilesAreReadHoweverEachWasSaved`, `TestJudgeReadsAListOfLogsInJSON` (cli), `TestASigsumAnswerWithTwoHeadsIsRefused` (head) | [b8](bugs/b8-joined-files.md) |
 | D10 | Honest heads under a former key stayed unresolved on a new disk | fixed | `TestHonestHeadsUnderAFormerKeyDoNotStayUnresolvedOnANewDisk` (sim) | [d10](bugs/d10-open-under-a-former-key.md) |

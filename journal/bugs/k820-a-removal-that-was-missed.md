@@ -1,6 +1,6 @@
 # K820: a node that missed its removal gave an all-clear for good
 
-**Fixed. Found by** an independent test of the operator's tools, on real processes. a584703 has it too.
+**Partly fixed. Found by** an independent test of the operator's tools, on real processes. a584703 has it too.
 
 **How it showed.** A relay was paused for a few seconds while the keeper removed it. The log then forked and was distrusted. The relay listed no fork and no later directory, and its client's `pollinate` exited 0.
 
@@ -11,3 +11,7 @@
 **Cost.** A node that is ahead of all its peers' directories refuses in the same way. For the first 20 s or so the old answers go on.
 
 **Test.** `TestANodeThatMissedItsRemovalGivesNoAllClear` (sim). `TestARemovedNodeIsNotReady` asked for pollen at a route that the simulation lacks, so that check could not fail; it now asks the relay itself.
+
+**Two at once.** An independent test of the fix removed two such relays, which went on calling each other. A relay with [no way to an auditor](k883-a-lone-relay-gives-an-all-clear.md) now also counts as removed while its auditors turn it away. `TestRelaysThatReachOnlyEachOtherGiveNoAllClear` (sim) shows it.
+
+**Left.** A relay that missed its removal together with an auditor stays in touch with that one, and still gives an all-clear. No fix was tried. `TestARelayThatMissedItsRemovalWithAnAuditorGivesNoAllClear` (sim) is expected to fail.

@@ -1,17 +1,18 @@
-# K883: a relay that reached nobody listed no forks, as if it knew
+# K883: a relay that reached no auditor listed no forks, as if it knew
 
-**Fixed. Found by** an independent test of the clients, on real processes.
+**Partly fixed. Found by** an independent test of the clients, on real processes.
 
 **How it showed.** A log forked while a relay was cut off. The relay answered `/v1/forks` with an empty list, so its clients with no head to hand in got an all-clear.
 
 **Cause.** Only removed nodes and outnumbered auditors marked their lists as partial.
 
-**Fix.** So does a relay that has no auditor in touch, and that nobody has called for 30 s. With no fork to list it answers 503, and the client asks another.
+**Fix.** So does a relay that has heard no auditor for 30 s, and knows no relay that does. With no fork to list it answers 503, and the client asks another.
 
-**Test.** `TestARelayThatReachesNobodyGivesNoAllClear` (sim).
+**Test.** `TestARelayThatReachesNobodyGivesNoAllClear`, `TestRelaysThatReachOnlyEachOtherGiveNoAllClear` (sim).
 
-**Cost.** A round fails if all of a client's relays are so cut off.
+**Cost.** A round that needs the list fails if all of a client's relays are so cut off, also in an outage of all auditors.
 
-**Left.** Relays that reach each other but no auditor still give their list as whole. They cannot tell that from an outage of all auditors, in which there is no news.
+**Left.** An independent test of the fix found that such a relay still proves heads from its old pollen. Their client then asks for no list, and hears of no fork in that round. The second test marks that.
+Withholding the pollen would end all proofs in an outage of the auditors, and was not tried.
 
-**Wrong guess.** The first fix went by the relay's `problem`, which takes over a minute to show.
+**Wrong guesses.** The first fix went by the relay's `problem`, which takes over a minute to show. The second went by calls from any peer, so two relays kept each other sure.

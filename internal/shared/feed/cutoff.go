@@ -2,14 +2,48 @@ package feed
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/peer"
 )
 
 const outnumberedProblem = "this auditor reaches neither most auditors nor half of its relays, so it cannot know of the forks that those have"
+
+const (
+	adriftProblem = "this relay has no way to an auditor, so it cannot know of new forks"
+	// adriftAfter outlasts an auditor's restart.
+	adriftAfter = 30 * time.Second
+)
+
+// isAdrift reports whether this is a relay that has long heard no auditor, and knows no relay that does.
+func (f *Feed) isAdrift() bool {
+	if f.options.Auditor || len(f.route()) > 0 {
+		return false
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, l := range f.links {
+		if clock.Now().Sub(l.LastHeard) < adriftAfter {
+			return false
+		}
+	}
+	return true
+}
+
+// auditorsTurnAway asks a few, and stops at the first that does not.
+func (f *Feed) auditorsTurnAway(ctx context.Context) bool {
+	asked := first(SteadyPeers(f.env.Directory.Get(), f.env.Self), callBackPeers)
+	for _, name := range asked {
+		if _, err := call(ctx, f, name, Ping, false); !errors.Is(err, peer.ErrTurnedAway) {
+			return false
+		}
+	}
+	return len(asked) > 0
+}
 
 // CutOff reports whether this node reaches no auditor, and no peer has called it for a while.
 func (f *Feed) CutOff() bool {

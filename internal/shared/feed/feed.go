@@ -122,10 +122,10 @@ type Feed struct {
 	// troubleChanged is when a report last named other auditors than the one before.
 	troubleChanged time.Time
 	unreached      string
-	// turnedAway is read without mu, for each request with pollen.
-	turnedAway atomic.Bool
-	missed     missedEdition
-	warned     time.Time
+	// These are read without mu, for each request with pollen. shutOut is turnedAway for a relay that others like it still call.
+	turnedAway, shutOut atomic.Bool
+	missed              missedEdition
+	warned              time.Time
 }
 
 // New opens the node's feed and serves it to peers.

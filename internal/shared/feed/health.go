@@ -66,7 +66,7 @@ func (f *Feed) WhyRemoved() string {
 	switch {
 	case f.IsRemoved():
 		return RemovedProblem
-	case f.turnedAway.Load():
+	case f.turnedAway.Load(), f.shutOut.Load():
 		return turnedAwayProblem
 	}
 	return ""
@@ -79,19 +79,10 @@ func (f *Feed) WhyPartial() string {
 		return cause
 	case f.ready.outnumbered.Load():
 		return outnumberedProblem
-	case f.isLoneRelay():
-		return aloneProblem
+	case f.isAdrift():
+		return adriftProblem
 	}
 	return ""
-}
-
-// isLoneRelay does not wait for checkReach, whose calls can take over a minute to fail.
-func (f *Feed) isLoneRelay() bool {
-	f.mu.Lock()
-	uncalled := clock.Now().Sub(f.lastCalled)
-	f.mu.Unlock()
-	self, _ := f.env.Directory.Get().Node(f.env.Self)
-	return self.Role == directory.Relay && uncalled >= uncalledLimit+2*callBackLimit && len(f.inTouch()) == 0
 }
 
 // Problem says why this node cannot do its job, or cannot catch up. It is empty if all is well.
@@ -126,6 +117,7 @@ func (f *Feed) checkReach(ctx context.Context) {
 	defer must.Wait(&watching)
 	watching.Go(func() { f.watchMajority(ctx) })
 	for suspicion := ""; clock.AwaitBeat(ctx, callBackPause); {
+		f.shutOut.Store(f.isAdrift() && f.auditorsTurnAway(ctx))
 		problem := f.askForCall(ctx)
 		f.mu.Lock()
 		if suspicion != "" && problem != "" && clock.Now().Sub(f.lastCalled) >= uncalledLimit {

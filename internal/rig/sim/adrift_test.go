@@ -1,0 +1,86 @@
+package sim_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"keelstone.example/treepollen/internal/machine/host"
+	"keelstone.example/treepollen/internal/machine/knownbug"
+	"keelstone.example/treepollen/internal/rig/simlog"
+)
+
+// shunned is unwelcome but for its fellows.
+type shunned struct {
+	unwelcome
+	fellows []string
+}
+
+func (n shunned) Call(ctx context.Context, to, method string, request []byte) ([]byte, error) {
+	if slices.Contains(n.fellows, to) {
+		return n.Network.Call(ctx, to, method, request)
+	}
+	return n.unwelcome.Call(ctx, to, method, request)
+}
+
+// isolate boots the world, and then cuts some nodes off together. It returns what undoes that.
+func (w *world) isolate(fellows []string, removed bool) (heal func()) {
+	var isRemoved atomic.Bool
+	w.Prepare = func(env *host.Env) {
+		if slices.Contains(fellows, env.Self) {
+			env.Net = shunned{unwelcome{env.Net, &isRemoved}, fellows}
+		}
+	}
+	w.BootAll()
+	time.Sleep(30 * time.Second)
+	isRemoved.Store(removed)
+	w.Net.Partition(func(from, to string) bool { return slices.Contains(fellows, from) != slices.Contains(fellows, to) })
+	time.Sleep(time.Minute)
+	return func() {
+		isRemoved.Store(false)
+		w.Net.Partition(nil)
+		time.Sleep(time.Minute)
+	}
+}
+
+func (w *world) forksAndPollenOf(relay string) (code int, hasPollen bool) {
+	return w.Request(relay, http.MethodGet, "/v1/forks", nil).Code, w.pollenOfFirstLog(relay).Size() > 0
+}
+
+func TestRelaysThatReachOnlyEachOtherGiveNoAllClear(t *testing.T) {
+	for _, removed := range []bool{false, true} {
+		t.Run(fmt.Sprint("removed: ", removed), func(t *testing.T) {
+			simulate(t, func(t *testing.T) {
+				w, _ := oldWorld(t, 6, 2, simlog.Tiles)
+				heal := w.isolate(w.relays[:2], removed)
+				switch code, hasPollen := w.forksAndPollenOf(w.relays[0]); {
+				case code != http.StatusServiceUnavailable, removed && hasPollen:
+					t.Errorf("the list has status %d, and there is pollen: %v", code, hasPollen)
+				case hasPollen:
+					knownbug.Expect(t, "K883", errors.New("its pollen proves heads, and does not say that news of forks may be missing"))
+				}
+				heal()
+				if code, hasPollen := w.forksAndPollenOf(w.relays[0]); code != http.StatusOK || !hasPollen {
+					t.Errorf("afterwards the list has status %d, and there is pollen: %v", code, hasPollen)
+				}
+			})
+		})
+	}
+}
+
+func TestARelayThatMissedItsRemovalWithAnAuditorGivesNoAllClear(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w, _ := oldWorld(t, 6, 3, simlog.Tiles)
+		w.isolate([]string{w.relays[0], w.auditors[0]}, true)
+		var symptom error
+		if code, _ := w.forksAndPollenOf(w.relays[0]); code == http.StatusOK {
+			symptom = errors.New("the relay lists no forks, as if it knew")
+		}
+		knownbug.Expect(t, "K820", symptom)
+	})
+}
