@@ -35,8 +35,8 @@ type epochKey struct {
 // to leave, only to be acknowledged. It needs o.making.
 func (o *owner) newKey(ctx context.Context, d *directory.Directory, reseal, onBeat bool) *epochKey {
 	sizes, escrow := sizesOf(d), o.pairings(d)
-	lock, shares := newLock(o.env.Key, o.layouts.of(d), sizes.Threshold, cmp.Or(len(escrow), sizes.Holders), escrow...)
 	parcelQuorum, keyQuorum := d.CustodyQuorums(o.env.Self)
+	lock, shares := newLock(o.env.Key, o.layouts.of(d), sizes.Threshold, cmp.Or(len(escrow), keyQuorum.Slots()), escrow...)
 	k := &epochKey{
 		placed: placed{name: lock.keyName, holders: make([]holder, len(shares)), quorum: keyQuorum},
 		lock:   lock, key: lock.keyOf(o.env.Key), parcelQuorum: parcelQuorum,

@@ -92,7 +92,7 @@ type answer struct {
 func (o *owner) place(ctx context.Context, k *epochKey, l *load, reseal bool) outcome {
 	sizes, sealed := sizesOf(k.under), k.lock.seal(k.key, l.encode(k.under.Serial()))
 	r := &record{
-		placed: placed{name: sealed.name, holders: make([]holder, sizes.Custodians), quorum: k.parcelQuorum},
+		placed: placed{name: sealed.name, holders: make([]holder, k.parcelQuorum.Slots()), quorum: k.parcelQuorum},
 		cargo:  l.cargo, resting: l.resting, size: len(sealed.raw),
 		key: k, keyName: k.name, since: cmp.Or(l.since, time.Now()), resealed: reseal, busy: true,
 	}

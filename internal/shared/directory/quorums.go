@@ -56,9 +56,17 @@ func (d *Directory) CustodyQuorums(owner string) (parcel, key CustodyQuorum) {
 	if d.UsesEscrow() { // Any other relay finds its share in the lock.
 		useful = 1
 	}
-	return CustodyQuorum{s.Copies, 1, s.Custodians, s.LyingCustodians() + 1, kin},
-		CustodyQuorum{s.Shares, useful, s.Holders, useful + (s.LyingHolders()+2)/3, kin}
+	// A small network counts the owner's disk as the third copy. A leaver's is about to go, so one more relay takes its place.
+	more := 0
+	if len(d.Relays()) <= mostWithEscrow && d.IsLeaving(owner) {
+		more = 1
+	}
+	return CustodyQuorum{s.Copies + more, 1, s.Custodians + more, s.LyingCustodians() + 1, kin},
+		CustodyQuorum{s.Shares + more, useful, s.Holders + more, useful + (s.LyingHolders()+2)/3, kin}
 }
+
+// Slots is how many relays are asked.
+func (q CustodyQuorum) Slots() int { return q.slots }
 
 func (k kin) count(relays []string) (members int) {
 	for _, name := range relays {

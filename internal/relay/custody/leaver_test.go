@@ -1,0 +1,49 @@
+package custody
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+func TestALeaversHeadsSurviveTwoLossesAtItsRemoval(t *testing.T) {
+	for _, staying := range []int{3, 4, 7} {
+		for lost := range 3 {
+			t.Run(fmt.Sprint(staying, " stay, pair ", lost), func(t *testing.T) {
+				simulateLease(t, 8, shortLease, func(w *world) {
+					heads, leaving := w.acknowledged(first, 3), append(w.ring(first)[staying:], first)
+					w.sign(change{leaving: leaving})
+					w.awaitAll()
+					ring := w.ring(first)
+					pair := []string{ring[lost], ring[(lost+1)%3]}
+					w.sign(change{removed: leaving})
+					w.wipe(pair...)
+					w.start(pair...)
+					time.Sleep(4 * shortLease)
+					w.checkNotLost(heads)
+				})
+			})
+		}
+	}
+}
+
+func TestALeaverIsReadyWithThreeCopiesAndNoFewer(t *testing.T) {
+	for staying := 3; staying <= 6; staying++ {
+		t.Run(fmt.Sprint(staying, " stay"), func(t *testing.T) {
+			simulateLease(t, staying+1, shortLease, func(w *world) {
+				heads, ring := w.acknowledged(first, 1), w.ring(first)
+				third := ring[staying-1]
+				w.crash(ring[2:]...)
+				w.sign(change{leaving: []string{first}})
+				time.Sleep(2 * shortLease)
+				w.checkWaitsFor(first, third)
+				w.start(third)
+				w.await([]string{first})
+				w.wipe(first, ring[0], ring[1])
+				w.start(ring[0])
+				time.Sleep(4 * shortLease)
+				w.checkNotLost(heads)
+			})
+		})
+	}
+}
