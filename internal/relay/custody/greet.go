@@ -116,9 +116,14 @@ func (v *vault) awaitOwners(ctx context.Context, waiting map[tenant]bool) {
 
 // ownersToGreet are told of a start, so that they soon see what this disk has lost.
 func (v *vault) ownersToGreet() map[tenant]bool {
-	owners := map[tenant]bool{}
-	for _, node := range v.before(sizesOf(v.env.Directory.Get()).Holders) {
+	d, owners := v.env.Directory.Get(), map[tenant]bool{}
+	for _, node := range v.before(sizesOf(d).Holders) {
 		owners[tenant{node.Name, OwnerKey(node.Key)}] = true
+	}
+	for _, node := range leaversOf(d) { // They are not on the ring, but their parcels are.
+		if _, holders := d.CustodyHolders(node.Name); slices.Contains(holders, v.env.Self) {
+			owners[tenant{node.Name, OwnerKey(node.Key)}] = true
+		}
 	}
 	v.mu.Lock()
 	defer v.mu.Unlock()

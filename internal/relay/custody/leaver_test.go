@@ -47,3 +47,27 @@ func TestALeaverIsReadyWithThreeCopiesAndNoFewer(t *testing.T) {
 		})
 	}
 }
+
+func TestALeaversHeadsOutliveNewDisksInTurn(t *testing.T) {
+	for _, staying := range []int{3, 4, 7} {
+		t.Run(fmt.Sprint(staying, " stay"), func(t *testing.T) {
+			simulateLease(t, staying+1, shortLease, func(w *world) {
+				heads := w.acknowledged(first, 1)
+				w.sign(change{leaving: []string{first}})
+				time.Sleep(2*shortLease + time.Second)
+				w.awaitAll()
+				for _, name := range w.ring(first) {
+					w.wipe(name)
+					w.start(name)
+					w.awaitAll()
+					if copies := w.copies(first, heads[0]); len(copies) < 3 {
+						t.Errorf("all are ready after %s's new disk, and of those that stay only %v have the head", name, copies)
+					}
+				}
+				w.sign(change{removed: []string{first}})
+				time.Sleep(4 * shortLease)
+				w.checkNotLost(heads)
+			})
+		})
+	}
+}
