@@ -11,7 +11,7 @@ func TestALeaversHeadsSurviveTwoLossesAtItsRemoval(t *testing.T) {
 		for lost := range 3 {
 			t.Run(fmt.Sprint(staying, " stay, pair ", lost), func(t *testing.T) {
 				simulateLease(t, 8, shortLease, func(w *world) {
-					heads, leaving := w.acknowledged(first, 3), append(w.ring(first)[staying:], first)
+					heads, leaving := w.acknowledged(first, 3), append([]string{first}, w.ring(first)[staying:]...)
 					w.sign(change{leaving: leaving})
 					w.awaitAll()
 					ring := w.ring(first)
