@@ -19,3 +19,6 @@ An honest head that is still unresolved after the wait is paired too, rightly: i
 
 For the restart: `TestAForkKeepsItsDateThoughTheNewDiskThatMadeItAgainRestarts` (sim).
 For silent holders: `TestAForkGetsItsDateBackThoughNoHolderAnswersAtFirst` (sim), which blocks only the new method.
+
+**Left.** A new disk that gets the forked head and then its honest rival, before the mirror and the evidence, lists the fork again. All auditors then count it twice.
+`TestANewDiskThatWasCutOffCountsNoMoreForks` (sim) shows that, and is expected to fail. A mirror that was a minute late did not bring it about alone.

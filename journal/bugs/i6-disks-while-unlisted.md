@@ -58,3 +58,4 @@ To copy the tip too was rejected: it might be off the new disk's own pledge.
 **Test.** `TestTheHashesOfALogThatTheDirectoryHasLostOutliveNewDisksInTurn` (sim). On real processes the loss showed with a log of 70,000 entries, and not with one of 3,000.
 
 **Left.** An edge that the pledge does not reach hangs only when the log answers. An auditor that has a tip of that log takes no other's hashes. Heads under a lost key go to no new disk, and rely on the guard above.
+`TestANewDiskGetsTheHeadsUnderAKeyThatTheDirectoryHasLost` (sim) shows that, and is expected to fail.

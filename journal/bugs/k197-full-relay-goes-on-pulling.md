@@ -12,3 +12,4 @@ It still asks for all of a shard in which it has a head without a proof, since t
 **Test.** `TestAFullRelayStopsPullingHeadsThatItHasNoRoomFor` (home), in which it now pulls about 40, and `TestWhatAPullForgoesComesWithTheNext` (replica). It was not shown on real processes.
 
 **Left.** Its clients still get `retry` until the auditor is back or the budget is raised. Dropping a head to make room would leave it on fewer than three disks.
+`TestFullRelaysBesideALostAuditorTakeHeadsOrSayWhyNot` (sim) marks the `retry` as an expected failure.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `TestVerifyReadsEveryFileThatCarriesEvidence` (cli).
+
+**Left.** The documented command still reads only the first page. `TestTheDocumentedVerifyCommandFindsAForkOnALogsSecondPage` (cli) shows that, and is expected to fail.

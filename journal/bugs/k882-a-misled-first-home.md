@@ -13,5 +13,7 @@
 **Cost.** Reasoned: up to three homes ask about such a head in place of one. A misled home does so too, so it turns more true heads into evidence, which takes from the log's 4,096 pieces.
 
 **Left.** A copy that came before the log's first evidence is not looked at again until somebody looks it up.
+`TestAForkedCopyThatCameBeforeTheLogsFirstEvidenceIsProven` (sim) shows that, and is expected to fail. It sends the copy as a misled home would.
+With an auditor that really followed the fork it did not show: the evidence came first, or that auditor made the head public.
 
 **Wrong guesses.** Evidence alone did not tell the victims, since the misled home still signs their receipts. The relay first went by the end of the receipt's proof, which it cannot judge if the fork is ahead of an idle log.

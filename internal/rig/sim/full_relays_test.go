@@ -1,11 +1,13 @@
 package sim_test
 
 import (
+	"errors"
 	"strings"
 	"testing"
 	"time"
 
 	"keelstone.example/treepollen/internal/machine/host"
+	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/rig/simlog"
 	"keelstone.example/treepollen/internal/shared/api"
 )
@@ -27,6 +29,11 @@ func TestFullRelaysBesideALostAuditorTakeHeadsOrSayWhyNot(t *testing.T) {
 		if status := w.Status(w.relays[0]); refusals == 120 && status.Ready && status.Problem == "" && status.Stuck == "" {
 			t.Error("the relay has answered only retry for two minutes, but is ready and names no problem")
 		}
+		var symptom error
+		if refusals == 120 {
+			symptom = errors.New("with two of three auditors up, the relay has answered only retry for two minutes")
+		}
+		knownbug.Allow(t, "K197", symptom)
 		w.Boot(w.auditors[0])
 		next := log.Sign(1_000_001, strings.Repeat("x", 20_000))
 		w.Within(10*time.Minute, "the relay takes heads once the auditor is back", func() bool { return w.give(w.relays[0], next) == api.Durable })

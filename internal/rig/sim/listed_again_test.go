@@ -1,11 +1,13 @@
 package sim_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"keelstone.example/treepollen/internal/machine/host"
+	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/rig/simlog"
 )
@@ -57,5 +59,37 @@ func TestEvidenceThatANewDiskMakesAgainKeepsItsDate(t *testing.T) {
 		if got := w.firstSeen(name); got.Sub(want) > time.Second {
 			t.Errorf("first seen at %v, and after the loss at %v", want, got)
 		}
+	})
+}
+
+func TestANewDiskThatWasCutOffCountsNoMoreForks(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w, log := oldWorld(t, 3, 3, simlog.Tiles)
+		w.startBusy()
+		fork, name := log.Fork("victim", firstSize-1).Sign(firstSize), w.auditors[0]
+		log.Grow(10)
+		time.Sleep(10 * time.Second)
+		w.mustGive(w.relays[0], fork)
+		w.exposed(10*time.Second, fork)
+		time.Sleep(time.Minute)
+		before := w.logStatus(name).Forks
+		// Both rivals reach the new disk before the mirror and the evidence do.
+		log.Set(simlog.Dark)
+		w.Net.Partition(func(from, to string) bool { return from == name || to == name })
+		w.wipe(name)
+		for _, h := range []simlog.Head{fork, log.Sign(firstSize)} {
+			w.Node(name).Auditor.Judge.Publish(w.Open(h.Note))
+			time.Sleep(time.Minute)
+		}
+		w.Net.Partition(nil)
+		time.Sleep(3 * time.Minute)
+		if !w.Proves(name, w.Open(fork.Note)) {
+			t.Error("the new disk lacks the evidence")
+		}
+		var symptom error
+		if after := w.logStatus(name).Forks; after > before {
+			symptom = fmt.Errorf("%s counts %d forks in place of %d", name, after, before)
+		}
+		knownbug.Allow(t, "F10", symptom)
 	})
 }
