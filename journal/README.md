@@ -10,7 +10,7 @@ Stricter checks found those with R, and following leads or testing fixes those w
 |---|---|---|---|---|
 | K883 (rest) | A relay that is cut off still proves heads from its old pollen, and their clients hear of no new fork in that round | open; no fix tried | expected to fail: `TestRelaysThatReachOnlyEachOtherGiveNoAllClear` (sim) | [K883](bugs/k883-a-lone-relay-gives-an-all-clear.md) |
 | K882 (rest) | A misled home's copy that came before the log's first evidence is not proven until somebody looks it up | open | expected to fail: `TestAForkedCopyThatCameBeforeTheLogsFirstEvidenceIsProven` (sim) | [K882](bugs/k882-a-misled-first-home.md) |
-| K861 (rest) | That pollen still ends if those auditors get new disks | open | expected to fail: `TestThePollenOutlivesNewDisksWhenHalfOfTheAuditorsHaveALaterHead` (sim) | [K861](bugs/k861-half-have-the-last-head.md) |
+| K861 (rest) | A dark log's pollen ends if its last head had reached half of the auditors, and those get new disks | open | expected to fail: `TestThePollenOutlivesNewDisksWhenHalfOfTheAuditorsHaveALaterHead` (sim) | [K861](bugs/k861-half-have-the-last-head.md) |
 | K860 (rest) | While a log misleads an auditor for longer than the window, heads of that fork are at only two auditors | open | expected to fail: `TestAMisledAuditorKeepsTheHeadsThatOthersCallConflicting` (sim) | [K860](bugs/k860-folded-on-a-fork.md) |
 | K820 (rest) | A relay that missed its removal together with an auditor gives an all-clear for good | open; no fix tried | expected to fail: `TestARelayThatMissedItsRemovalWithAnAuditorGivesNoAllClear` (sim) | [K820](bugs/k820-a-removal-that-was-missed.md) |
 | K808 | While a log signs with two keys, a stripped signature keeps its fork from clients that pin that key | open; no fix tried | expected to fail: `TestAStrippedSignatureKeepsNoForkFromClientsThatPinItsKey` (ledger) | [K808](bugs/k808-a-stripped-signature.md) |
@@ -172,7 +172,7 @@ The [threat model](../docs/threat-model.md#what-no-design-avoids) argues that no
 | K796 | A plain restart left an auditor unready, as if on a backup (caused by K378's fix) | fixed | `TestAPledgeThatACallTookPastTheTipIsNotTakenForABackups` (sim) | [k796](bugs/k796-a-call-past-the-tip.md) |
 | K795 | Restarts spread a fork of an idle log (caused by K792's fix) | fixed | `TestRestartsSpreadNoForkOfAnIdleLog` (sim) | [k795](bugs/k795-new-at-every-restart.md) |
 | K794 | Auditors left the pollen's branch while one of its cosigners was down (caused by K189's fix) | fixed | `TestNobodyLeavesThePollensBranchWhileOneOfItsCosignersIsDown` (sim) | [k794](bugs/k794-leaving-the-pollens-branch.md) |
-| K793 | While a log served an older checkpoint, auditors that replaced two dead ones were ready without the survivor's later hashes | fixed: they and the survivor wait, and `problem` names the log. Not covered: a removal first seen in the start that upgrades the store | `TestAuditorsThatReplaceTwoDeadOnesAreReadyOnlyWithTheSurvivorsHashes` (sim) | [K793](bugs/k793-one-survivor-and-a-stale-log.md) |
+| K793 | While a log served an older checkpoint, auditors that replaced two dead ones were ready without the survivor's later hashes | fixed: they and the survivor wait, and `problem` names the log. Not covered: a removal first seen in the start that upgrades the store | `TestAuditorsThatReplaceTwoDeadOnesAreReadyOnlyWithTheSurvivorsHashes` (sim), `TestANewKeyCountsAsARemovalOnlyWithoutAnOverlap` (mirror) | [K793](bugs/k793-one-survivor-and-a-stale-log.md) |
 | K792 | A new auditor that restarted just after its first poll of a log that had gone back never took the later hashes | fixed | `TestANewAuditorThatRestartsAfterItsFirstPollTakesTheHashesThatALogNoLongerShows` (sim) | [k792](bugs/k792-new-auditor-restarts.md) |
 | K791 | A leaving relay could make up a departed auditor's pledge, and a leaver's archive made a sole auditor ready | fixed | `TestALeavingRelayCannotMakeUpAPredecessor`, `TestTheOnlyAuditorCountsNoArchiveOfALeavingRelay` (sim) | [k791](bugs/k791-liars-without-leavers.md) |
 | K790 | Successors were ready before they had cosigned a log that has shut down, so removing the leavers ended its pollen | fixed | `TestThePollenOfALogThatHasShutDownOutlivesLeaversThatGoOnceAllAreReady` (sim) | [k790](bugs/k790-ready-before-cosigning.md) |

@@ -45,7 +45,7 @@ A relay leaves heads unread only when it has 30 s of acknowledged heads and 150 
 and are read once the road has room. So a short burst, or a flood from a few addresses, loses no other client's fork. That costs a copy of each head that is turned away.
 `TestAFullRelayReadsAForkThatItsMirrorCannotJudge` and `TestAFloodFromOneAddressLeavesAFullRelayRoomForAnOldFork` (intake) show it.
 
-That room holds about 2,000 heads, and the next fork is lost as before. A fork that the mirror cannot judge looks like any other old head, even after its signature check.
+They may fill half of that room, about 2,000 heads, and the next fork is lost as before. A fork that the mirror cannot judge looks like any other old head, even after its signature check.
 So keeping it means keeping all, and while more come than the road takes, any room fills. These were rejected by reasoning:
 
 | Design | Why not |
