@@ -12,7 +12,7 @@ Stricter checks found those with R, and following leads or testing fixes those w
 | K882 (rest) | A misled home's copy that came before the log's first evidence is not proven until somebody looks it up | open | expected to fail: `TestAForkedCopyThatCameBeforeTheLogsFirstEvidenceIsProven` (sim) | [K882](bugs/k882-a-misled-first-home.md) |
 | K861 (rest) | A dark log's pollen ends if its last head had reached half of the auditors, and those get new disks | open | expected to fail: `TestThePollenOutlivesNewDisksWhenHalfOfTheAuditorsHaveALaterHead` (sim) | [K861](bugs/k861-half-have-the-last-head.md) |
 | K860 (rest) | While a log misleads an auditor for longer than the window, heads of that fork are at only two auditors | open | expected to fail: `TestAMisledAuditorKeepsTheHeadsThatOthersCallConflicting` (sim) | [K860](bugs/k860-folded-on-a-fork.md) |
-| K820 (rest) | A relay that missed its removal together with an auditor gives an all-clear for good | open; no fix tried | expected to fail: `TestARelayThatMissedItsRemovalWithAnAuditorGivesNoAllClear` (sim) | [K820](bugs/k820-a-removal-that-was-missed.md) |
+| K820 (rest) | A relay that missed its removal together with an auditor gives an all-clear for good, and that auditor confirms evidence | open; no fix tried | expected to fail: `TestARelayThatMissedItsRemovalWithAnAuditorGivesNoAllClear` (sim) | [K820](bugs/k820-a-removal-that-was-missed.md) |
 | K808 | While a log signs with two keys, a stripped signature keeps its fork from clients that pin that key | open; no fix tried | expected to fail: `TestAStrippedSignatureKeepsNoForkFromClientsThatPinItsKey` (ledger) | [K808](bugs/k808-a-stripped-signature.md) |
 | K807 (rest) | The documented `verify` command reads only the first page of a log's forks, and warns of that | open | expected to fail: `TestTheDocumentedVerifyCommandFindsAForkOnALogsSecondPage` (cli) | [K807](bugs/k807-verify-of-one-page.md) |
 | K743 (rest) | On a shared storage, a network's first round tells once that the others' earlier heads are set aside | open; cannot be told from a replaced keeper | expected to fail: `TestJavaScriptClientsOfTwoNetworksMayShareAStorage` (test/clients) | [K743](bugs/k743-two-networks-on-one-storage.md) |
@@ -719,6 +719,8 @@ The [threat model](../docs/threat-model.md#what-no-design-avoids) argues that no
 | X5 | With under three auditors, a slow relay took over a minute to be ready | fixed | `TestNoBehaviourHidesAForkAndOnlyForgersAreNamed` (hostile) | [x5](bugs/x5-slow-relay-unready.md) |
 
 ## The scripts of the known bugs
+
+[The last record](last-record.md) has the latest run of those of a584703, and the check against every promise.
 
 On 0b1790f, 61 of the 62 scripts that show a known bug were run with their full waits. Those that depend on a race were run five times.
 Some had to be adapted to the design, such as `relay/heir-loss`, which now asks `/v1/heads`. `clients/never-proven-hour` ran with a shortened hour.

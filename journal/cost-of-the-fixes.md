@@ -18,4 +18,16 @@ On two cores both miss the limit: 92 s, against a584703's 59 s, in one run each.
 
 At e2d530c the same scenario took 3.31 ms of CPU for a hand-in (3.20 to 3.40), against a584703's 3.11 (3.08 to 3.47), in three alternating runs.
 
-Not measured: the CPU of the later fixes, among them the recount of settled heads and the sealing of almanac heads, and an edition at size, after which all relays now seal their backlogs again.
+With all fixes, again in three alternating runs that all passed:
+
+| | a584703 | 47b3d0d2 |
+|---|---|---|
+| CPU for a hand-in, ms | 3.44, 3.24, 3.22 | 3.92, 3.78, 3.95 |
+| of that at relays | 2.15, 2.04, 2.04 | 2.66, 2.57, 2.70 |
+| Frames for a hand-in | 6.9, 7.0, 7.0 | 11.8, 11.8, 12.1 |
+| Median acknowledgement, ms | 114, 113, 113 | 114, 114, 114 |
+| Worst fork, s | 1.3, 1.5, 1.7 | 1.6, 1.6, 1.6 |
+
+So a hand-in costs 21% more CPU, nearly all at relays. The recount before `durable` (K170, K239) is the likely cause of the frames; the fixes were not timed one by one.
+
+Not measured: a network with a history, where almanac heads are now sealed, and an edition at size, after which all relays now seal their backlogs again.

@@ -59,3 +59,5 @@ To copy the tip too was rejected: it might be off the new disk's own pledge.
 
 **Left.** An edge that the pledge does not reach hangs only when the log answers. An auditor that has a tip of that log takes no other's hashes. Heads under a lost key go to no new disk, and rely on the guard above.
 `TestANewDiskGetsTheHeadsUnderAKeyThatTheDirectoryHasLost` (sim) shows that, and is expected to fail.
+
+**Builds between releases.** An independent test found that a new disk stays unready beside auditors of an unreleased build that lacks `mirror.lost`. No release speaks this protocol, so nothing was added for those.
