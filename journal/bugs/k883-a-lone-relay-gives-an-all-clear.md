@@ -12,6 +12,8 @@
 
 **Cost.** A round that needs the list fails if all of a client's relays are so cut off, also in an outage of all auditors.
 
+**A regression.** An independent test found that `check` took this 503 for a broken site. It now knows the relay's words: `TestTheHandInPassesAtARelayThatReachesNoAuditor` (checkup).
+
 **Left.** An independent test of the fix found that such a relay still proves heads from its old pollen. Their client then asks for no list, and hears of no fork in that round. The second test marks that.
 Withholding the pollen would end all proofs in an outage of the auditors, and was not tried.
 

@@ -32,6 +32,12 @@ func TestTheHandInFailsIfARouteDoesNotReachTheRelay(t *testing.T) {
 	}
 }
 
+func TestTheHandInPassesAtARelayThatReachesNoAuditor(t *testing.T) {
+	if passesWith("/v1/forks", nil, errors.New("answered 503: try again: "+api.Adrift)) == nil {
+		t.Error("its own answer is taken for a broken site")
+	}
+}
+
 // passesWith checks a relay whose site answers one route itself. It returns an error if all is found to be well.
 func passesWith(route string, answer []byte, failure error) error {
 	c := &checkup{ask: func(_ context.Context, _, _, target string, _ []byte, _ ...string) ([]byte, error) {

@@ -1,9 +1,12 @@
 package custody
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
+
+	"keelstone.example/treepollen/internal/machine/knownbug"
 )
 
 func TestALeaversHeadsSurviveTwoLossesAtItsRemoval(t *testing.T) {
@@ -70,4 +73,28 @@ func TestALeaversHeadsOutliveNewDisksInTurn(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestLeaversFindTheRoomThatTheyHadBeforeAtThoseThatStay(t *testing.T) {
+	simulateLease(t, 9, shortLease, func(w *world) {
+		ring := w.ring(first)
+		staying, leaving := ring[:3], append([]string{first}, ring[3:]...)
+		w.sign(change{leaving: leaving})
+		w.awaitAll()
+		v := w.relay(staying[0]).vault
+		backlog := diskShare(v.env) / 2 // as much as clients may bring
+		v.mu.Lock()
+		defer v.mu.Unlock()
+		var symptom error
+		for _, name := range leaving {
+			node, _ := w.Directory().Node(name)
+			a := v.accountOf(tenant{name, OwnerKey(node.Key)})
+			if !v.hasRoom(a, backlog, true) {
+				symptom = errors.New("a leaver's backlog finds no room, so it stays unready until that has left")
+			}
+			a.bytes += backlog
+			defer func() { a.bytes -= backlog }()
+		}
+		knownbug.Expect(t, "K922", symptom)
+	})
 }

@@ -4,6 +4,9 @@ import "strings"
 
 const betweenProblems = ". Also, "
 
+// Adrift is why a relay that still takes hand-ins gives no list of forks.
+const Adrift = "this relay has no way to an auditor, so it cannot know of new forks"
+
 // AddProblems adds to Problem those that are not empty, so that none hides another.
 func (s *Status) AddProblems(problems ...string) {
 	for _, problem := range problems {

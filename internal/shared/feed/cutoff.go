@@ -13,11 +13,8 @@ import (
 
 const outnumberedProblem = "this auditor reaches neither most auditors nor half of its relays, so it cannot know of the forks that those have"
 
-const (
-	adriftProblem = "this relay has no way to an auditor, so it cannot know of new forks"
-	// adriftAfter outlasts an auditor's restart.
-	adriftAfter = 30 * time.Second
-)
+// adriftAfter outlasts an auditor's restart.
+const adriftAfter = 30 * time.Second
 
 // isAdrift reports whether this is a relay that has long heard no auditor, and knows no relay that does.
 func (f *Feed) isAdrift() bool {

@@ -12,6 +12,7 @@ import (
 	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/machine/peer"
+	"keelstone.example/treepollen/internal/shared/api"
 	"keelstone.example/treepollen/internal/shared/directory"
 )
 
@@ -80,7 +81,7 @@ func (f *Feed) WhyPartial() string {
 	case f.ready.outnumbered.Load():
 		return outnumberedProblem
 	case f.isAdrift():
-		return adriftProblem
+		return api.Adrift
 	}
 	return ""
 }
