@@ -9,6 +9,7 @@ Stricter checks found those with R, and following leads or testing fixes those w
 | Id | What happens | State | Test | Journal |
 |---|---|---|---|---|
 | K922 | Many relays that leave together with full backlogs stay unready until those have left | open; no fix tried | expected to fail: `TestLeaversFindTheRoomThatTheyHadBeforeAtThoseThatStay` (custody) | [K922](bugs/k922-leavers-share-one-pool.md) |
+| K886 | In a long run on full cores, restarted auditors stayed away for minutes | open; cause not found | none | [K886](bugs/k886-unready-in-a-long-run.md) |
 | K883 (rest) | A relay that is cut off still proves heads from its old pollen, and their clients hear of no new fork in that round | open; no fix tried | expected to fail: `TestRelaysThatReachOnlyEachOtherGiveNoAllClear` (sim) | [K883](bugs/k883-a-lone-relay-gives-an-all-clear.md) |
 | K882 (rest) | A misled home's copy that came before the log's first evidence is not proven until somebody looks it up | open | expected to fail: `TestAForkedCopyThatCameBeforeTheLogsFirstEvidenceIsProven` (sim) | [K882](bugs/k882-a-misled-first-home.md) |
 | K861 (rest) | A dark log's pollen ends if its last head had reached half of the auditors, and those get new disks | open | expected to fail: `TestThePollenOutlivesNewDisksWhenHalfOfTheAuditorsHaveALaterHead` (sim) | [K861](bugs/k861-half-have-the-last-head.md) |

@@ -20,7 +20,7 @@ var (
 		"two-cores/folding-faults", "two-cores/one-auditor", "two-cores/tags-known-hour", "two-cores/flood-witness",
 		"two-cores/large-editions", "two-cores/zones-in-turn", "two-cores/almanac",
 		"two-cores/lost-auditors", "two-cores/three-relays", "two-cores/replay-faults", "two-cores/rolling-wipes",
-		"two-cores/slow-links", "two-cores/log-dark", "two-cores/flood-replay", "two-cores/no-crowd-faults",
+		"two-cores/slow-links", "two-cores/log-dark", "two-cores/no-crowd-faults",
 		"two-cores/changes-and-tags", "two-cores/random-faults", "no-crowd", "two-cores/log-no-url", "two-cores/log-idle",
 		"two-cores/flood-large-tags", "two-cores/power-cuts", "two-cores/log-apis", "two-cores/let-go", "two-cores/partition",
 		"two-cores/honest-logs", "two-cores/at-the-ack", "two-cores/at-the-ack-young", "two-cores/fork-shapes", "two-cores/at-the-door",
@@ -131,6 +131,12 @@ func TestSmall(t *testing.T) {
 	if relay := r.Nodes[4]; relay.Starts != 2 || relay.Memory == 0 || relay.Disk == 0 {
 		t.Errorf("%+v: want it measured, and started again after its power cut", relay)
 	}
+}
+
+// Its flood fills all the cores that a queue would give it, so it runs before the queues.
+func TestFloodReplay(t *testing.T) {
+	requireLong(t)
+	mustPass(t, "two-cores/flood-replay")
 }
 
 func TestTwoCoreSet(t *testing.T) {
