@@ -105,7 +105,7 @@ Stricter checks found those with R, and following leads or testing fixes those w
 | K159 | On full cores, an edition starts an overload that outlasts it | open: a serving node paces its pulls, and two changes to `Keep` brought no gain | none, since it needs real cores; `zones/third-replaced` with 40 nodes at 350 a second on three cores | [K159](bugs/k159-an-edition-lifts-every-brake.md) |
 | K142 | An auditor that restarted soon after a network's founding waited for a dead relay | fixed, unless d59e502 founded it or the auditor lost its disk in those seconds: then it cannot know | `TestAnAuditorCountsTheNewDisksBesideWhichItCaughtUp` (feed) | [k142](bugs/k142-half-founded.md) |
 | K141 | At full size, a slow log multiplies the auditors' work, and can take one past its 1 GiB | partly fixed: every auditor still examines and compares each unresolved head | `TestASlowLogGetsEachQuestionOnceAndFewAtATime`; the rest has no test | [slow log](a-slow-log-got-more-work.md) |
-| K48 | With too few cores the network falls behind, and forks wait | open: the scenarios no longer excuse it; on one core 8 of 11 overload cases miss a goal | expected to fail: `TestAFullRelayReadsAnOldForkBehindThousandsOfClients` (intake) | [k48](bugs/k48-overload.md) |
+| K48 | With too few cores the network falls behind, and forks wait | open: the scenarios no longer excuse it; on one core 8 of 11 overload cases miss a goal | expected to fail: `TestAFullRelayReadsAnOldForkBehindThousandsOfClients` (intake); allowed to fail: `TestFloodReplayOnItsShareOfCores` (test/scenarios) | [k48](bugs/k48-overload.md) |
 | K132 | An auditor keeps a lying relay's heads without a bound | open | expected to fail: `TestARelayCannotBringAnAuditorUnstampedHeadsWithoutEnd` (home) | [gaps](store-gaps.md) |
 | K89 | A small shortage starves the busiest relays, and a slow door kept a burst's first clients waiting | the door is fixed; the road partly: the busiest relay is 39 to 45 s behind, and was 67 | expected to fail: `TestACrowdedRoadStarvesNoRelay` (mix); `TestTheFirstClientsOfABurstAreServedWithinASecond` (intake), `TestAHeadThatIsDrawnAgainKeepsItsPlace` (flow) | [k89](bugs/k89-shortage.md) |
 | K70 | After a burst or an outage, the backlog sustained itself | partly fixed: it shrinks, but near capacity the busiest relay drains too slowly (K89), and on one core the store's mending after a partition held up the drain (no test) | `TestALateReceiptCountsOnce` (flow), `TestOverloadMakesNoWorkAndHidesNoFork` (sim) | [switch](road-switch.md), [cases](overload-cases.md) |

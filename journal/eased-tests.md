@@ -57,3 +57,5 @@ The three loosened rules of `surge`, the three of the outside check, whose progr
 A second reader planted delays, and found that form blind to 125 ms for all twins, and to 1 s for one. So the mean must now be within one beat, and the last heads within eight. It also hands them in one by one, and [sees every planted leak](bugs/k841-probe-blind-to-lone-heads.md) that the one pair saw.
 
 `TestSurvivesHonestQuirks` has a mark for [K225](bugs/k225-hashes-late-under-all-quirks.md) in one case.
+
+`flood-replay` no longer runs beside other scenarios, which is an easing. It runs once alone with all its limits, and once on five cores with a mark for [K48](bugs/k48-overload.md) on its exposure.
