@@ -122,7 +122,7 @@ func (s *Set) serveFollow(ctx context.Context, from string, request FollowReques
 			return FollowReply{}, errBadRequest
 		}
 	}
-	if !s.followers.Take(from, callCost) {
+	if !s.charge(ctx, s.followers, from) {
 		return FollowReply{}, errBusy
 	}
 	var anchors []Anchor
@@ -303,14 +303,19 @@ func (s *Set) serveCrumbs(ctx context.Context, from string, request CrumbsReques
 
 // admit charges a call to its caller's share, and finds the mirror that it is for.
 func (s *Set) admit(ctx context.Context, caller string, log head.LogID) (*Mirror, error) {
-	// An auditor's calls queue: it makes several kinds at once, and a copy that fails begins again at the top.
-	if !s.copiers.Take(caller, callCost) && (!s.isAuditor(caller) || s.copiers.Wait(ctx, caller, callCost) != nil) {
+	if !s.charge(ctx, s.copiers, caller) {
 		return nil, errBusy
 	}
 	if m := s.Kept(log); m != nil {
 		return m, nil
 	}
 	return nil, errors.New("unknown log")
+}
+
+// charge reports whether the caller's share has room for a call.
+// An auditor's calls queue: it makes several kinds at once, and a copy that fails begins again at the top.
+func (s *Set) charge(ctx context.Context, shares *peer.Shares, caller string) bool {
+	return shares.Take(caller, callCost) || s.isAuditor(caller) && shares.Wait(ctx, caller, callCost) == nil
 }
 
 func (s *Set) isAuditor(name string) bool {
