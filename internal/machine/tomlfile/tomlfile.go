@@ -36,7 +36,7 @@ func (f File) Decode(v any) error {
 	}
 	err := toml.NewDecoder(bytes.NewReader(f.data)).DisallowUnknownFields().Decode(v)
 	if err == nil {
-		return nil
+		return f.checkSpellings()
 	}
 	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok && len(unknown.Errors) > 0 {
 		first := &unknown.Errors[0]
@@ -51,6 +51,29 @@ func (f File) Decode(v any) error {
 		return fmt.Errorf("%s:%d: %s", f.name, line, explain(bad))
 	}
 	return fmt.Errorf("%s: %w", f.name, err)
+}
+
+// checkSpellings refuses a name that is written in two ways. The decoder takes both for one field, and drops what the first held.
+func (f File) checkSpellings() error {
+	var parser unstable.Parser
+	parser.Reset(f.data)
+	top := map[string]string{}
+	for table := top; parser.NextExpression(); {
+		expression, seen := parser.Expression(), table
+		if expression.Kind != unstable.KeyValue {
+			seen, table = top, map[string]string{}
+		}
+		path := ""
+		for keys := expression.Key(); keys.Next(); {
+			name := string(keys.Node().Data)
+			path += "." + strings.ToLower(name)
+			if first, known := seen[path]; known && first != name {
+				return fmt.Errorf("%s:%d: %q is spelled %q above; write both in lower case", f.name, parser.Shape(keys.Node().Raw).Start.Line, name, first)
+			}
+			seen[path] = name
+		}
+	}
+	return nil
 }
 
 // oddSpace finds what a copy from a web page leaves in a line, outside quotes and comments.
