@@ -54,6 +54,7 @@ func (d *desk) decide(ctx context.Context, x *exchange, pollen *Pollen) (ticket 
 		x.failBusy()
 		return "", false
 	}
+	caughtUp := d.backend.Ready() // First, so that it speaks of these logs.
 	logs := d.backend.Logs()
 	// Proofs are built outside the queue, so a client that wants many takes its turns for them here.
 	if pollen == nil || len(x.items) <= turnHeads {
@@ -80,7 +81,20 @@ func (d *desk) decide(ctx context.Context, x *exchange, pollen *Pollen) (ticket 
 		// The client must go to another relay anyway, so this one spares itself the proofs and the pollen.
 		x.shed, pollen = true, nil
 	}
-	return d.admit(ctx, x, recalled, pollen), true
+	ticket = d.admit(ctx, x, recalled, pollen)
+	if !caughtUp {
+		x.retryUnknownKeys()
+	}
+	return ticket, true
+}
+
+// retryUnknownKeys is for a relay that may have started from an old directory.
+func (x *exchange) retryUnknownKeys() {
+	for i := range x.items {
+		if it := &x.items[i]; it.result.Reason == api.UnknownKey {
+			it.result = api.Result{Status: api.Retry}
+		}
+	}
 }
 
 // lookUp finds the items that are settled.
