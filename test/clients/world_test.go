@@ -119,7 +119,7 @@ func (w *world) handOver() {
 	spec.Nodes = spec.Nodes[:len(spec.Nodes)-1]
 	w.write("next/directory.toml", must.Get(spec.Source()))
 	w.run(0, "Signed", "directory", "sign", "--force", "--dir", w.path("next")) // It leaves two auditors.
-	w.run(0, "has the directory", "directory", "push", "--dir", w.path("next"), w.Auditors[0].URL)
+	w.run(0, "has the directory", "directory", "push", "--force", "--dir", w.path("next"), w.Auditors[0].URL)
 	for _, relay := range w.Relays {
 		harness.Await(w.t, relay.Name+" follows the new keeper", func() bool { return bytes.Contains(get(w.t, relay.URL+"/v1/directory"), []byte(next)) })
 	}

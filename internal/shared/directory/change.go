@@ -21,8 +21,8 @@ func CheckStep(old, next *Directory) error {
 	if was := old.spec.Handovers; len(was) > 0 && !slices.Contains(next.spec.Handovers, was[0]) {
 		return errors.New("without its hand-over lines, nodes and clients that pinned an earlier keeper's key cannot read the directory")
 	}
-	if len(old.Auditors()) > maxRemoved && len(next.Auditors()) <= maxRemoved {
-		return errors.New("with under three auditors, the hashes of heads that are already folded would be on fewer than three disks: add an auditor first")
+	if err := checkAuditorsLeft(old, next); err != nil {
+		return err
 	}
 	gone := removed(old, next)
 	// New relays can displace those that make up the copies, and then only an auditor can bring them over.
@@ -65,6 +65,16 @@ func CheckPush(inUse, signed []byte) error {
 	}
 	if l, lost := old.lossWithout(removed(old, next)); lost {
 		return fmt.Errorf("after number %d, which is in use, and without %v", old.Serial(), l)
+	}
+	if err := checkAuditorsLeft(old, next); err != nil {
+		return fmt.Errorf("after number %d, which is in use, and %w", old.Serial(), err)
+	}
+	return nil
+}
+
+func checkAuditorsLeft(old, next *Directory) error {
+	if len(old.Auditors()) > maxRemoved && len(next.Auditors()) <= maxRemoved {
+		return errors.New("with under three auditors, the hashes of heads that are already folded would be on fewer than three disks: add an auditor first")
 	}
 	return nil
 }
