@@ -84,7 +84,7 @@ func writesLogs(cmd *cobra.Command, listOf func(*cobra.Command, string) (loglist
 	var merger loglist.Merger
 	cmd.Flags().StringVar(&base, "base", "", "a logs `file` to add to; its logs are kept as they are")
 	cmd.Flags().StringVar(&out, "out", "", "write to this new `file`, not to standard output")
-	cmd.Flags().StringArrayVar(&merger.Update, "update", nil, "let the log with this `origin` take further keys, a larger budget, a missing url and another api")
+	cmd.Flags().StringArrayVar(&merger.Update, "update", nil, "let the log with this `origin` take further keys, a larger budget, a missing url, another api and distrust")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if base != "" {
 			configs, err := loadLogConfigs(base)

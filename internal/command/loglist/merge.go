@@ -12,7 +12,7 @@ import (
 // A Merger adds lists to a set of logs. Whoever can add a key to a log can forge
 // its forks, so a list changes no log that is already there, unless Update names it.
 type Merger struct {
-	// Update names the logs that take a list's keys, its larger budget, its URL if they have none, and its API for the URL that they have.
+	// Update names the logs that take a list's keys, its larger budget, its distrust, its URL if they have none, and its API for the URL that they have.
 	Update []string
 	// Notes tells people what was not taken, and what was changed.
 	Notes []string
@@ -152,6 +152,9 @@ func (m *Merger) revisit(old *head.LogConfig, listed head.LogConfig) {
 		changes = append(changes, "a url")
 	} else if apiOf(updated) != apiOf(*old) {
 		changes = append(changes, "the api "+apiOf(updated))
+	}
+	if listed.Distrusted && !old.Distrusted {
+		updated.Distrusted, changes = true, append(changes, "a mark of distrust")
 	}
 	switch what := strings.Join(changes, " and "); {
 	case what == "":
