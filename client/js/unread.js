@@ -10,6 +10,8 @@ const SPELLED_TREE = /[\r\n][ \t>#|]*(\d+)[ \t]*[\r\n][\s>#|]*([a-z0-9+/]{43}=)|
 // These match the lines of a checkpoint, whatever a program has put around each.
 const ANY_SIGNATURE = /(?:—|\xe2\x80\x94|\\u2014) \S+ [A-Za-z0-9+/]{80,}/; // Prose has dashes too.
 const ANY_TREE = /(?<!\d)(\d+)[ \t]*[\r\n]+(?![\r\n])[^\r\n]*?([A-Za-z0-9+/]{43}=)/g, ANY_ROOT = /[^A-Za-z0-9+/]()([A-Za-z0-9+/]{43}=)/g;
+// This matches a whole line. A stranger's signature may be short, and look like a size or a root.
+const BLANK_OR_SIGNATURE = /^[ \t]*(?:(?:—|\xe2\x80\x94|\\u2014) \S+ [A-Za-z0-9+/]+=*[ \t]*)?$/;
 const JSON_ESCAPE = /(?<!\\)\\+([nrt/"]|u00[0-9a-fA-F]{2})/g;
 const SHORTEST_ENCODED_HEAD = 128, SHORTEST_WRAPPED_LINE = 48;
 
@@ -21,9 +23,16 @@ const unwrapped = (text) => text.replace(/([A-Za-z0-9+/]+)(?:[ \t\r]*\n[ \t]*)?/
 const wordsIn = (text, shortest) => text.split(/[^A-Za-z0-9+/]+/).filter(({ length }) => length >= shortest);
 const decoded = (word) => atob(word.slice(0, word.length & ~3));
 
+function withoutLastSignatures(text) {
+  const lines = text.split(/[\r\n]/);
+  while (lines.length > 1 && BLANK_OR_SIGNATURE.test(lines.at(-1))) lines.pop();
+  return lines.join("\n");
+}
+
 // The last tree before each signature counts, or else the last root. Those further up may be a proof's.
 function plainMentions(text) {
-  const signed = text.split(ANY_SIGNATURE).slice(0, -1).map((before) => [...before.matchAll(ANY_TREE)].at(-1) ?? [...before.matchAll(ANY_ROOT)].at(-1));
+  const signed = text.split(ANY_SIGNATURE).slice(0, -1).map(withoutLastSignatures)
+    .map((before) => [...before.matchAll(ANY_TREE)].at(-1) ?? [...before.matchAll(ANY_ROOT)].at(-1));
   return [...text.matchAll(SPELLED_TREE), ...signed.filter(Boolean)]
     .map(([, size = "", note, ct, hex]) => ({ size: size.replace(/^0+(?=\d)/, ""), root: toBase64(hex ? fromHex(hex) : fromBase64(note ?? ct)) }));
 }

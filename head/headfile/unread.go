@@ -28,6 +28,8 @@ var (
 	anySignature = regexp.MustCompile(`(?:—|\\u2014) \S+ [A-Za-z0-9+/]{80,}`) // Prose has dashes too.
 	anyTree      = regexp.MustCompile(`0*(\d+)[ \t]*[\r\n]+[^\r\n]*?([A-Za-z0-9+/]{43}=)`)
 	anyRoot      = regexp.MustCompile(`[^A-Za-z0-9+/]()([A-Za-z0-9+/]{43}=)`)
+	// blankOrSignature matches a whole line. A stranger's signature may be short, and look like a size or a root.
+	blankOrSignature = regexp.MustCompile(`^[ \t]*(?:(?:—|\\u2014) \S+ [A-Za-z0-9+/]+=*[ \t]*)?$`)
 
 	jsonEscape = regexp.MustCompile(`\\+(?:[nrt/"]|u00[[:xdigit:]]{2})`)
 	base64Word = regexp.MustCompile(`[A-Za-z0-9+/]{16,}`)
@@ -105,7 +107,7 @@ func plainMentions(text []byte) (found []mention) {
 func signedMentions(text []byte) (found []mention) {
 	start := 0
 	for _, signature := range anySignature.FindAllIndex(text, -1) {
-		before := text[start:signature[0]]
+		before := withoutLastSignatures(text[start:signature[0]])
 		matches := anyTree.FindAllSubmatch(before, -1)
 		if matches == nil {
 			matches = anyRoot.FindAllSubmatch(before, -1)
@@ -117,6 +119,16 @@ func signedMentions(text []byte) (found []mention) {
 		}
 	}
 	return found
+}
+
+func withoutLastSignatures(text []byte) []byte {
+	for {
+		end := bytes.LastIndexAny(text, "\r\n")
+		if end < 0 || !blankOrSignature.Match(text[end+1:]) {
+			return text
+		}
+		text = text[:end]
+	}
 }
 
 // checkAllRead names the first tree that data spells, and none of the texts that were read from it.

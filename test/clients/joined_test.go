@@ -147,6 +147,26 @@ func TestProseWithADashBesideADigestIsNoHead(t *testing.T) {
 		payload := base64.StdEncoding.EncodeToString([]byte(padding + prose))
 		cases = append(cases, strings.Replace(headtest.Files(h)["Sigstore bundle"], "{", `{"dsseEnvelope": {"payload": "`+payload+`"}, `, 1))
 	}
+	wantOneHeadInEach(t, configs, cases)
+}
+
+// Sunlight puts two signature lines of 5 to 104 random bytes before its own.
+func TestShortSignatureLinesOfStrangersAreNoHead(t *testing.T) {
+	text, own, _ := strings.Cut(string(signer.Sign(history.Tree(5))), "\n\n")
+	grease := func(length int) string { // Without padding, it ends in a digit.
+		return "— grease.invalid " + base64.StdEncoding.EncodeToString(bytes.Repeat([]byte{0x35}, length)) + "\n"
+	}
+	var cases []string
+	for _, first := range []int{6, 32, 70} {
+		for second := 5; second <= 104; second++ {
+			cases = append(cases, text+"\n\n"+grease(first)+grease(second)+own)
+		}
+	}
+	wantOneHeadInEach(t, []head.LogConfig{signer.Config()}, cases)
+}
+
+func wantOneHeadInEach(t *testing.T, configs []head.LogConfig, cases []string) {
+	t.Helper()
 	for _, file := range cases {
 		if heads, err := headfile.Open(must.Get(head.NewLogs(configs)), []byte(file)); len(heads) != 1 || err != nil {
 			t.Errorf("%d heads, and the error %v", len(heads), err)
