@@ -98,7 +98,7 @@ func (ls *Logs) firstVerified(log *Log, c checkpoint, signatures [][]byte) Head 
 			continue
 		}
 		for _, sig := range signatures {
-			if h, err := log.verify(c, []signature{{k, sig}}); err == nil {
+			if h, err := log.verifyUnnamed(c, k, sig); err == nil {
 				return h
 			}
 		}

@@ -84,9 +84,26 @@ func (l *Log) openDetached(tree fullTree, outsized bool, sig []byte, mayHaveSign
 			continue
 		}
 		var h Head
-		if h, err = l.verify(c, []signature{{k, sig}}); err == nil {
+		if h, err = l.verifyUnnamed(c, k, sig); err == nil {
 			return h, nil
 		}
 	}
 	return Head{}, err
+}
+
+// verifyUnnamed prefers the origin's name if k is listed under that too. A reader with a bare key or a policy knows no other.
+func (l *Log) verifyUnnamed(c checkpoint, k *key, sig []byte) (Head, error) {
+	h, err := l.verify(c, []signature{{k, sig}})
+	if err != nil || k.name == l.Origin {
+		return h, err
+	}
+	for _, other := range l.keys {
+		if other.name != l.Origin || other.kind != k.kind {
+			continue
+		}
+		if renamed, err := l.verify(c, []signature{{other, sig}}); err == nil {
+			return renamed, nil
+		}
+	}
+	return h, nil
 }

@@ -145,8 +145,8 @@ export class Logs {
     for (const key of keys) {
       for (const signature of signatures) {
         // A stored irregular head is wrapped already, and has the next key's usual line.
-        for (const id of wrapped ? [key.irregularID] : [key.id, key.irregularID]) {
-          const head = await this.open(`${wrapped ?? text}\n${signatureLine(key.name, id, signature)}`).catch(() => null);
+        for (const id of wrapped ? ["irregularID"] : ["id", "irregularID"]) {
+          const head = await this.#openUnnamed(wrapped ?? text, key, id, signature).catch(() => null);
           if (head) return head;
         }
       }
@@ -160,11 +160,19 @@ export class Logs {
       if (isSigsum && api !== "sigsum" && !origin.startsWith("sigsum.org/v1/tree/")) continue;
       for (const key of await this.#keysOf(origin).catch(() => [])) {
         if (key.kind !== (isSigsum ? ED25519 : RFC6962)) continue;
-        const head = await this.open(`${origin}\n${size}\n${root}\n\n${signatureLine(key.name, key.id, signature)}`).catch(() => null);
+        const head = await this.#openUnnamed(`${origin}\n${size}\n${root}\n`, key, "id", signature).catch(() => null);
         if (head) return head;
       }
     }
     throw new Error(`the signature verifies under the key of no known ${isSigsum ? "Sigsum" : "CT"} log`);
+  }
+
+  // It prefers the origin's name if the key is listed under that too. A reader with a bare key or a policy knows no other.
+  async #openUnnamed(text, key, id, signature) {
+    const under = (key) => this.open(`${text}\n${signatureLine(key.name, key[id], signature)}`), head = await under(key);
+    if (key.name === head.origin) return head;
+    const others = (await this.#keysOf(head.origin)).filter(({ name, kind }) => name === head.origin && kind === key.kind);
+    return Promise.any(others.map(under)).catch(() => head);
   }
 
   /** Verifies a checkpoint, or throws. The result's `checkpoint` is its canonical form. */
