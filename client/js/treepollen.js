@@ -310,7 +310,8 @@ export class Client {
     }
     const after = new Logs(next.logs);
     for (const held of state.heads.filter(({ told }) => told)) {
-      if (await orNull(after.openHeld(held.checkpoint))) delete held.told;
+      // If it has opened until now, it was another network that told.
+      if (await orNull(Promise.any([after, before].map((logs) => logs.openHeld(held.checkpoint))))) delete held.told;
     }
     state.directory = { pinned, keeper: next.keeper, serial: Number(next.serial), signed: next.signed };
   }

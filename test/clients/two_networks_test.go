@@ -58,3 +58,36 @@ func TestJavaScriptClientsOfTwoNetworksKeepTheirOwnDirectoriesAndTurns(t *testin
 		t.Errorf("the rounds give %q, and the first network's start at %q", got, asked)
 	}
 }
+
+// setAsideAfter adds a head, runs the steps, and says how many heads two rounds call set aside under an edition without its log.
+func setAsideAfter(t *testing.T, steps string) string {
+	t.Helper()
+	keeper := nodedir.NewKey()
+	one, unlisting := scriptedEdition(t, keeper, 1, signer.Config(), nil), scriptedEdition(t, keeper, 2, headtest.NewSigner("third.example").Config(), nil)
+	unlisting["relays"] = []any{unlisting["directory"]}
+	other := scriptedEdition(t, nodedir.NewKey(), 1, headtest.NewSigner("other.example").Config(), nil)
+	return runInNode(t, fmt.Sprintf(`import { Client } from "./treepollen.js";
+		const [one, other, unlisting, note] = %s, storage = { getItem: () => storage.kept, setItem: (_, value) => (storage.kept = value) };
+		const client = (options) => new Client({ ...options, storage, timeout: 60_000 });
+		const round = (options) => client(options).pollinate().then(() => 0, (error) => error.setAside.length);
+		await client(one).add(note);
+		%s
+		console.log(await round(unlisting), await round(unlisting));`,
+		must.Get(json.Marshal([]any{one, other, unlisting, string(signer.Sign(history.Tree(5)))})), steps))
+}
+
+func TestAnotherNetworksRoundDoesNotUseUpTheNewsThatAHeadIsSetAside(t *testing.T) {
+	if got := setAsideAfter(t, "await round(other);"); got != "1 0" {
+		t.Errorf("two rounds tell of %s heads that are set aside, want 1 0", got)
+	}
+}
+
+func TestTheHeadsOwnNetworkTellsThatItIsSetAsideAfterAnother(t *testing.T) {
+	var symptom error
+	if got := setAsideAfter(t, "await client(unlisting).refresh(unlisting.relays); await round(other);"); got == "0 0" {
+		symptom = errors.New("only the other network has told that the head is set aside")
+	} else if got != "1 0" {
+		t.Errorf("two rounds tell of %s heads that are set aside", got)
+	}
+	knownbug.Expect(t, "K932", symptom)
+}
