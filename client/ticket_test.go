@@ -14,6 +14,7 @@ import (
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/head/headtest"
 	"keelstone.example/treepollen/internal/machine/bubble"
+	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/shared/api"
 )
@@ -79,6 +80,27 @@ func TestUnprovenHeadStaysAndHasItsCause(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAVictimFollowsAHeldTicketToItsVerdict(t *testing.T) {
+	var symptom error
+	bubble.Test(t, func(t *testing.T) {
+		start := time.Now()
+		net := network{"relay": ticketing(func(w http.ResponseWriter, r *http.Request) {
+			said := api.Collected{State: api.Held}
+			if time.Since(start) > 8*time.Second {
+				said = api.Collected{State: api.Conflicting, Evidence: accusation}
+			}
+			collected(said)(w, r)
+		})}
+		switch outcomes, err := open(t, config(net.relays("relay"), ""), victim).Pollinate(t.Context()); {
+		case err == nil && outcomes[0].Cause == client.Unjudged:
+			symptom = errors.New("the round ends at held, though the ticket brings the conflict within the wait")
+		case !errors.Is(err, client.ErrConflict):
+			t.Errorf("got %+v, %v", outcomes, err)
+		}
+	})
+	knownbug.Expect(t, "K931", symptom)
 }
 
 func TestTheWaitEndsWithTheContext(t *testing.T) {
