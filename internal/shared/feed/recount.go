@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/must"
@@ -18,8 +19,10 @@ import (
 // The mark Settled says that neighbours once had an entry. A recount shows that they still have it.
 // It asks only for their tenure, so it names no entry and waits for no disk.
 const (
-	// Beyond recountRate a second, recounts share their calls.
-	recountRate, recountBurst = 50, 50
+	// Beyond sparingRate a second, recounts share their calls: one for each hand-in would add half to a relay's work.
+	// Once manyWaiting have gathered they go sooner, up to recountRate, so that they do not fill the door.
+	sparingRate, recountRate, recountBurst = 8, 50, 50
+	manyWaiting                            = 16
 	// A neighbour that takes lateAfter is still waited for, but the next one is asked too.
 	lateAfter    = 400 * time.Millisecond
 	recountLimit = 1500 * time.Millisecond
@@ -46,6 +49,7 @@ type Recount struct {
 type recounter struct {
 	*Feed
 	due      clock.Signal
+	gathered clock.Signal
 	stepTurn *semaphore.Weighted
 	known    atomic.Pointer[editionsQuorum]
 
@@ -53,6 +57,7 @@ type recounter struct {
 	inventories map[string]*inventory
 	// latest is the number of the last recount, and lacking that of the last which found too few of something.
 	latest, lacking uint64
+	sent            uint64    // the latest when calls last went out
 	ends            time.Time // of the latest
 	asked           []string
 	// A neighbour has one call at a time. tried is the last recount for which one has ended.
@@ -70,7 +75,7 @@ type editionsQuorum struct {
 
 func newRecounter(f *Feed) *recounter {
 	return &recounter{
-		Feed: f, due: clock.NewSignal(), stepTurn: semaphore.NewWeighted(1), inventories: map[string]*inventory{},
+		Feed: f, due: clock.NewSignal(), gathered: clock.NewSignal(), stepTurn: semaphore.NewWeighted(1), inventories: map[string]*inventory{},
 		calling: map[string]time.Time{}, down: map[string]time.Time{}, tried: map[string]uint64{},
 		answeredAfter: map[string]uint64{}, advanced: make(chan struct{}),
 	}
@@ -82,7 +87,9 @@ func (f *Feed) Recount() Recount {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.latest, c.ends = c.latest+1, time.Now().Add(recountLimit)
-	c.due.Raise()
+	if c.due.Raise(); c.latest-c.sent == manyWaiting {
+		c.gathered.Raise()
+	}
 	return Recount{c, c.latest, c.ends}
 }
 
@@ -184,12 +191,21 @@ func (c *recounter) run(ctx context.Context) {
 		c.Recount() // Custody may have settled heads from before the start.
 	case <-ctx.Done():
 	}
+	sparing := rate.NewLimiter(sparingRate, recountBurst)
 	for pace := peer.NewShares(recountRate, recountBurst); pace.Wait(ctx, c.env.Self, 1) == nil; {
 		number, names, pause := c.nextCalls()
 		for _, name := range names {
 			calls.Go(func() { c.call(ctx, name, number, &calls) })
 		}
 		c.due.Wait(ctx, pause)
+		c.gather(ctx, sparing.Reserve())
+	}
+}
+
+// gather waits for a turn, or until many recounts wait. Those use up no turn, or the few after them would wait the longer.
+func (c *recounter) gather(ctx context.Context, turn *rate.Reservation) {
+	if turn.Delay() > 0 && c.gathered.Wait(ctx, turn.Delay()) && turn.Delay() > 0 {
+		turn.Cancel()
 	}
 }
 
@@ -198,7 +214,7 @@ func (c *recounter) nextCalls() (number uint64, names []string, pause time.Durat
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	now := time.Now()
-	if pause = time.Hour; now.After(c.ends) {
+	if c.sent, pause = c.latest, time.Hour; now.After(c.ends) {
 		return 0, nil, pause
 	}
 	c.choose()

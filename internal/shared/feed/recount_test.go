@@ -3,6 +3,7 @@ package feed
 import (
 	"context"
 	"fmt"
+	"sync"
 	"testing"
 	"time"
 
@@ -122,5 +123,51 @@ func TestOldEntriesAreConfirmedOnceAWipedNeighbourHasThemAgain(t *testing.T) {
 		}
 		n.keepEverywhere("head", 2*latestAsked)
 		n.await("the oldest is confirmed", time.Minute, n.relays[:1], confirms(keys[0]))
+	})
+}
+
+// handInEvery begins recounts at a steady pace, as independent clients do. It returns the calls that a second of that takes, and the longest wait.
+func (n *testNet) handInEvery(gap time.Duration) (callsPerSecond int, longest time.Duration) {
+	const span = 10 * time.Second
+	n.boot()
+	key, f := n.keepEverywhere("head", 1)[0], n.feed(relay(0))
+	n.await("confirmed", 2*surveyPause, n.relays[:1], confirms(key))
+	var handIns sync.WaitGroup
+	for range 2 { // The first span uses up the burst.
+		n.mu.Lock()
+		clear(n.calls)
+		n.mu.Unlock()
+		for range span / gap {
+			handIns.Go(func() {
+				began := time.Now()
+				if !confirms(key)(f) {
+					n.t.Error("a hand-in is not confirmed")
+				}
+				n.mu.Lock()
+				defer n.mu.Unlock()
+				longest = max(longest, time.Since(began))
+			})
+			time.Sleep(gap)
+		}
+		handIns.Wait()
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.calls[string(StillHolds)] / int(span.Seconds()), longest
+}
+
+func TestHandInsOfAnOrdinaryRelayShareTheirRecounts(t *testing.T) {
+	simulate(t, 3, 1, func(n *testNet) {
+		if calls, longest := n.handInEvery(25 * time.Millisecond); calls > 2*9 || longest > 150*time.Millisecond {
+			t.Errorf("40 hand-ins a second take %d calls to two neighbours, and one waits %v", calls, longest)
+		}
+	})
+}
+
+func TestManyHandInsDoNotPileUpBehindARecount(t *testing.T) {
+	simulate(t, 3, 1, func(n *testNet) {
+		if calls, longest := n.handInEvery(time.Millisecond); calls > 2*55 || longest > 30*time.Millisecond {
+			t.Errorf("1,000 hand-ins a second take %d calls to two neighbours, and one waits %v", calls, longest)
+		}
 	})
 }
