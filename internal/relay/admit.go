@@ -105,7 +105,9 @@ func (r *Relay) makeDurable(ctx context.Context, in intake.HandIn, climbers, set
 	}
 	var recount feed.Recount
 	if len(settled) > 0 { // It runs while the others are sealed.
-		recount = r.public.Feed.Recount()
+		if recount = r.public.Feed.Recount(); r.regulars.visit(visitor.Of(in.Client)) {
+			recount.Hurry()
+		}
 	}
 	taken = r.sendUp(ctx, in, climbers, fromPages, t, ready)
 	if lacking := r.lacking(ctx, visitor.Of(in.Client), recount, settled, results); len(lacking) > 0 {

@@ -46,6 +46,7 @@ type Relay struct {
 	pollen   *pollen.Gatherer
 	tickets  *tickets
 	canaries *canaries
+	regulars *regulars
 	// Admission goes by these three alone.
 	clients    *tally
 	load       func() mix.Load
@@ -65,7 +66,7 @@ func New(env host.Env) *Relay {
 	p := &public{Ledger: ledger.New(env, ledger.Options{}), directory: env.Directory}
 	p.prover = prover{mirrors: p.Mirrors, logs: map[head.LogID]provenLog{}}
 	copies := home.NewHolder(env)
-	r := &Relay{env: env, clients: newTally(), public: p, copies: copies, tickets: newTickets(env.MemoryFor(host.Tickets))}
+	r := &Relay{env: env, clients: newTally(), regulars: newRegulars(), public: p, copies: copies, tickets: newTickets(env.MemoryFor(host.Tickets))}
 	r.library = library.New(env, p.Ledger)
 	r.canaries = newCanaries(env.Self, env.Directory)
 	isSafe := func(h head.Head) bool { return r.canaries.isSpent(h) || r.lodging.isSafe(h) }

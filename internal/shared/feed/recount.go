@@ -93,6 +93,9 @@ func (f *Feed) Recount() Recount {
 	return Recount{c, c.latest, c.ends}
 }
 
+// Hurry has the recount go out without waiting for others to share it.
+func (r Recount) Hurry() { r.of.gathered.Raise() }
+
 // CopiesOf waits until it knows whether an entry is here and at enough neighbours, or the recount's time is up.
 func (r Recount) CopiesOf(ctx context.Context, key Key) Copies {
 	position, quorum := r.of.positionOf(key), r.of.quorum()
@@ -202,7 +205,7 @@ func (c *recounter) run(ctx context.Context) {
 	}
 }
 
-// gather waits for a turn, or until many recounts wait. Those use up no turn, or the few after them would wait the longer.
+// gather waits for a turn, or until many recounts wait or one is hurried. Those use up no turn, or the next would wait the longer.
 func (c *recounter) gather(ctx context.Context, turn *rate.Reservation) {
 	if turn.Delay() > 0 && c.gathered.Wait(ctx, turn.Delay()) && turn.Delay() > 0 {
 		turn.Cancel()
