@@ -59,3 +59,28 @@ func TestAFullRelayStopsPullingHeadsThatItHasNoRoomFor(t *testing.T) {
 		}
 	})
 }
+
+func TestARefillThatRunsOutOfRoomBesideAnAbsentAuditorIsNotRestored(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		h := newHomes(t, 3, 3)
+		h.lose("auditor-2")
+		for range 600 {
+			must.Do(h.store())
+		}
+		h.budget = 20_000
+		h.lose("relay-0")
+		for _, disk := range []string{"new", "restarted"} {
+			h.boot("relay-0")
+			time.Sleep(time.Minute)
+			if k := h.holders["relay-0"]; k.Restored() || k.Problem() != noRoom {
+				t.Errorf("the %s disk is restored: %v, and says %q", disk, k.Restored(), k.Problem())
+			}
+			h.Crash("relay-0")
+		}
+		h.boot("relay-0")
+		time.Sleep(time.Minute)
+		h.lose("relay-1") // What it has offered must not count for good.
+		h.boot("auditor-2")
+		h.awaitRestored(time.Minute, "relay-0")
+	})
+}

@@ -186,6 +186,9 @@ func (k *Holder) review() {
 		if time.Since(k.since) > lostAfter {
 			s.problem = waitingFor(silent)
 		}
+		if len(k.refused) > 0 && len(k.under.Auditors()) >= Copies && !k.lacksAuditors(k.under) {
+			clear(k.refused)
+		}
 		if len(k.refused) > 0 {
 			s.problem = noRoom
 		}
@@ -200,7 +203,7 @@ func (k *Holder) review() {
 	}
 }
 
-const noRoom = "this relay has no room for heads that it keeps in place of missing auditors: it needs a larger disk_budget, or the network three auditors"
+const noRoom = "this relay has no room for heads that it keeps in place of missing auditors: it needs a larger disk_budget, or the network three auditors that answer"
 
 func waitingFor(names []string) string {
 	if names = slices.Compact(slices.Sorted(slices.Values(names))); len(names) == 0 {

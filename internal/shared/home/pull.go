@@ -67,18 +67,26 @@ func (k *Holder) pullFrom(ctx context.Context, name string) (whole bool, err err
 	return whole, nil
 }
 
-// countedOn counts the sound offers that no three auditors keep, so that this relay must. It needs the lock.
-func (k *Holder) countedOn(from string, offers []replica.Offer) (count int) {
+// countedOn counts the sound offers that no three auditors may keep, so that this relay must. It needs the lock.
+func (k *Holder) countedOn(from string, offers []replica.Offer, refills bool) (count int) {
 	l := k.under
-	if !k.room.isLimited() || len(l.Auditors()) >= Copies || !l.fellows[from] {
+	isFew := len(l.Auditors()) < Copies
+	if !k.room.isLimited() || !isFew && !refills || !l.fellows[from] {
 		return 0
 	}
 	for _, o := range offers {
-		if o.Err == nil && slices.Contains(l.own, o.Key[0]) && (l.isAuditor(from) || parse(o.Value).isProven()) {
+		if o.Err == nil && slices.Contains(l.own, o.Key[0]) && (isFew && l.isAuditor(from) || parse(o.Value).isProven()) {
 			count++
 		}
 	}
 	return count
+}
+
+// refillsForAbsentAuditors reports whether a full relay's fetch may bring heads that another disk kept in an auditor's place. It needs the lock.
+func (k *Holder) refillsForAbsentAuditors(from string, f *replica.Fetch) bool {
+	l := k.under
+	return f != nil && l.fellows[from] && slices.Contains(l.own, f.Span.Shard) &&
+		(!k.replica.Complete(f.Span.Shard) || k.refused[from] > 0) && k.lacksAuditors(l)
 }
 
 // step makes a pull's next call, if it has one.
@@ -89,7 +97,9 @@ func (k *Holder) step(ctx context.Context, name string, p *replica.Pull, s *siev
 		// It would refuse every proven head, but for the proof of one that it has.
 		if request, more = k.next(name, p); isFull && request.Fetch != nil && k.room.openByShard[request.Fetch.Span.Shard] == 0 {
 			p.Forgo(request.Fetch)
-			s.firstWanted = 0
+			if s.firstWanted = 0; k.refillsForAbsentAuditors(name, request.Fetch) {
+				k.refused[name]++
+			}
 		}
 	})); !more {
 		return false, nil
@@ -112,11 +122,12 @@ func (k *Holder) step(ctx context.Context, name string, p *replica.Pull, s *siev
 	})
 	wasted := time.Duration(brought-len(reply.Records)) * checkTime
 	put := func(offers []replica.Offer) {
-		offered := k.countedOn(name, offers)
+		refills := k.room.spent && k.refillsForAbsentAuditors(name, request.Fetch)
+		offered := k.countedOn(name, offers, refills)
 		err = p.Take(reply, offers)
 		s.note(void, reply.Records, offers)
 		k.left.Store(k.replica.Left())
-		if refused := offered - k.countedOn(name, offers); refused > 0 {
+		if refused := offered - k.countedOn(name, offers, refills); refused > 0 {
 			k.refused[name] += refused
 		}
 	}
