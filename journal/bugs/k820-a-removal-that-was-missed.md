@@ -14,4 +14,4 @@
 
 **Two at once.** An independent test of the fix removed two such relays, which went on calling each other. A relay with [no way to an auditor](k883-a-lone-relay-gives-an-all-clear.md) now also counts as removed while its auditors turn it away. `TestRelaysThatReachOnlyEachOtherGiveNoAllClear` (sim) shows it.
 
-**Left.** A relay that missed its removal together with an auditor stays in touch with that one, and still gives an all-clear. No fix was tried. `TestARelayThatMissedItsRemovalWithAnAuditorGivesNoAllClear` (sim) is expected to fail.
+**Left.** A relay that missed its removal together with an auditor stays in touch with that one, and does not learn of the removal. Since [K950](k950-cut-off-with-an-auditor.md) its list of forks gives no all-clear, but it still gives pollen, and that auditor confirms evidence. No fix was tried for those. `TestARelayThatMissedItsRemovalWithAnAuditorGivesNoAllClear` (sim) is expected to fail.

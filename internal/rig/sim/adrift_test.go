@@ -73,13 +73,33 @@ func TestRelaysThatReachOnlyEachOtherGiveNoAllClear(t *testing.T) {
 	}
 }
 
+func TestRelaysThatAreCutOffWithOneAuditorGiveNoAllClear(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w, _ := oldWorld(t, 6, 3, simlog.Tiles)
+		heal := w.isolate([]string{w.relays[0], w.relays[1], w.auditors[0]}, false)
+		for i, relay := range w.relays {
+			if code, _ := w.forksAndPollenOf(relay); (code == http.StatusOK) != (i >= 2) {
+				t.Errorf("the list of %s has status %d", relay, code)
+			}
+		}
+		heal()
+		if code, _ := w.forksAndPollenOf(w.relays[0]); code != http.StatusOK {
+			t.Errorf("afterwards the list has status %d", code)
+		}
+	})
+}
+
 func TestARelayThatMissedItsRemovalWithAnAuditorGivesNoAllClear(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		w, _ := oldWorld(t, 6, 3, simlog.Tiles)
 		w.isolate([]string{w.relays[0], w.auditors[0]}, true)
 		var symptom error
-		if code, _ := w.forksAndPollenOf(w.relays[0]); code == http.StatusOK {
-			symptom = errors.New("the relay lists no forks, as if it knew")
+		code, hasPollen := w.forksAndPollenOf(w.relays[0])
+		if code != http.StatusServiceUnavailable {
+			t.Errorf("the list has status %d", code)
+		}
+		if hasPollen {
+			symptom = errors.New("the relay does not know of its removal, and still gives pollen")
 		}
 		knownbug.Expect(t, "K820", symptom)
 	})

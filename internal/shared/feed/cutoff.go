@@ -31,6 +31,13 @@ func (f *Feed) isAdrift() bool {
 	return true
 }
 
+// hearsOnlyOutnumbered reports whether this is a relay whose auditors all say that they cannot know of new forks.
+func (f *Feed) hearsOnlyOutnumbered() bool {
+	isRecent := func(l *link) bool { return l.Connected || clock.Now().Sub(l.LastHeard) < adriftAfter }
+	return !f.options.Auditor && len(f.followed(func(l *link) bool { return l.Connected && l.outnumbered })) > 0 &&
+		len(f.followed(func(l *link) bool { return isRecent(l) && !l.outnumbered })) == 0
+}
+
 // auditorsTurnAway asks a few, and stops at the first that does not.
 func (f *Feed) auditorsTurnAway(ctx context.Context) bool {
 	asked := first(SteadyPeers(f.env.Directory.Get(), f.env.Self), callBackPeers)

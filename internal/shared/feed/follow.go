@@ -30,8 +30,8 @@ type link struct {
 	Health
 	standIn bool
 	stop    context.CancelFunc
-	// ready is the auditor's word. level means that this node also has all its blocks.
-	ready, level bool
+	// ready and outnumbered are the auditor's word. level means that this node also has all its blocks.
+	ready, outnumbered, level bool
 	// outdated counts its last pages that came under an older directory than this node's.
 	outdated int
 	// failing is since when it has not been connected. tried is set by the first outcome.
@@ -188,7 +188,7 @@ func (f *Feed) poll(ctx context.Context, name string, lane Lane, l *link) error 
 		level := f.isLevel(name, page)
 		f.mu.Lock()
 		l.Health, l.ready, l.level, l.tried = Health{Connected: true, LastHeard: clock.Now()}, page.Standing.Ready, level, true
-		if len(page.Blocks) > 0 {
+		if l.outnumbered = page.Standing.Outnumbered; len(page.Blocks) > 0 {
 			l.brought = l.LastHeard
 		}
 		if want.Roll {

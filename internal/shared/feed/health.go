@@ -82,6 +82,8 @@ func (f *Feed) WhyPartial() string {
 		return outnumberedProblem
 	case f.isAdrift():
 		return api.Adrift
+	case f.hearsOnlyOutnumbered():
+		return api.Adrift + ": those that it reaches are cut off themselves"
 	}
 	return ""
 }

@@ -45,6 +45,8 @@ type Standing struct {
 	Age     time.Duration `cbor:",omitzero"`
 	// NewDisk names the disk of a relay that is Blank only because that has never caught up.
 	NewDisk uint64 `cbor:",omitzero"`
+	// Outnumbered means that it is an auditor on the small side of a partition.
+	Outnumbered bool `cbor:",omitzero"`
 }
 
 // Want asks for the blocks of a lane.

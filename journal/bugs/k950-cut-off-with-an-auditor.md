@@ -1,0 +1,15 @@
+# K950: relays that were cut off with one auditor gave an all-clear
+
+**Fixed for relays that follow that auditor. Found by** an independent test of the core, on real processes. a584703 has it too.
+
+**How it showed.** One of three zones was cut off, and a log forked outside it. The zone's auditor answered `/v1/forks` with 503. Its two relays listed no forks, so `pollinate` exited 0 there.
+
+**Cause.** [K883's fix](k883-a-lone-relay-gives-an-all-clear.md) counted any auditor in touch as a way to news.
+
+**Fix.** An auditor tells its followers when it is outnumbered. A relay that has heard only such auditors for 30 s marks its list as partial, or gives 503.
+
+**Test.** `TestRelaysThatAreCutOffWithOneAuditorGiveNoAllClear` (sim). On real processes both relays now give 503.
+
+**Cost.** One more flag in the peer protocol, sent only when set. A round that needs the list fails if all of a client's relays are in such a zone.
+
+**Left.** By reading: a relay that reaches even that auditor only through another relay is not told. K883's old pollen applies here too.
