@@ -111,3 +111,29 @@ func TestAForkGetsOutOfASiteThatHasAllRelaysButOne(t *testing.T) {
 		s.Within(2*time.Minute, "the fork is out once the site can call", s.isForkOut)
 	})
 }
+
+func TestAForkGetsOutOfASiteThatHasAnAuditor(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w, log := oldWorld(t, 6, 3, simlog.Tiles)
+		s := &site{world: w, owner: w.relays[0], fork: oldFork(log, 5000)}
+		inside := append(slices.Clone(w.relays[:3]), w.auditors[2])
+		w.Prepare = func(env *host.Env) {
+			if slices.Contains(inside, env.Self) {
+				env.Net = walled{env.Net, func(to, _ string) bool { return s.isWalled.Load() && !slices.Contains(inside, to) }}
+			}
+		}
+		w.BootAll()
+		time.Sleep(30 * time.Second)
+		s.isWalled.Store(true)
+		s.Traffic(w.relays[3:], 2)
+		time.Sleep(30 * time.Second)
+		s.mustGive(s.owner, s.fork)
+		var late error
+		if time.Sleep(10 * time.Minute); !s.isForkOut() {
+			late = errors.New("the fork is not out after ten minutes")
+		}
+		knownbug.Expect(t, "K951", late)
+		s.isWalled.Store(false)
+		s.Within(2*time.Minute, "the fork is out once the site can call", s.isForkOut)
+	})
+}
