@@ -8,13 +8,18 @@ Stricter checks found those with R, and following leads or testing fixes those w
 
 | Id | What happens | State | Test | Journal |
 |---|---|---|---|---|
+| K951 | A site that cannot call out, and has an auditor but no crowd, keeps its forks until it can | open; no fix tried | expected to fail: `TestAForkGetsOutOfASiteThatHasAnAuditor` (sim) | [K951](bugs/k951-a-site-with-an-auditor.md) |
+| K942 | A retired log has no pollen once it is listed again, if its auditors left while it was unlisted | open; no fix tried | expected to fail: `TestThePollenOfARetiredLogOutlivesAuditorsThatLeaveWhileItIsUnlisted` (sim) | [K942](bugs/k942-pollen-of-a-relisted-log.md) |
+| K941 | A report of withholding is gone for one `withholding` after a sole auditor's new disk, or new disks in turn while the log is unlisted | open; no fix tried | expected to fail, for the sole auditor: `TestAReportOfWithholdingOutlivesASoleAuditorsDisk` (sim) | [K941](bugs/k941-withholding-after-a-new-disk.md) |
+| K932 (rest) | On a shared storage, if another network's round comes between an edition that unlists a head's key and the own network's next round, only the other tells that the head is set aside | open | expected to fail: `TestTheHeadsOwnNetworkTellsThatItIsSetAsideAfterAnother` (test/clients) | [K932](bugs/k932-another-network-used-up-set-aside.md) |
+| K931 | Clients stop following a ticket at `held`, so a victim whose fork is proven seconds later exits 0, and hears only in its next round | open; no fix tried | expected to fail: `TestAVictimFollowsAHeldTicketToItsVerdict` (client) | [K931](bugs/k931-clients-stop-at-held.md) |
 | K922 | Many relays that leave together with full backlogs stay unready until those have left | open; no fix tried | expected to fail: `TestLeaversFindTheRoomThatTheyHadBeforeAtThoseThatStay` (custody) | [K922](bugs/k922-leavers-share-one-pool.md) |
 | K886 | In a long run on full cores, restarted auditors stayed away for minutes | open; cause not found | none | [K886](bugs/k886-unready-in-a-long-run.md) |
 | K883 (rest) | A relay that is cut off still proves heads from its old pollen, and their clients hear of no new fork in that round | open; no fix tried | expected to fail: `TestRelaysThatReachOnlyEachOtherGiveNoAllClear` (sim) | [K883](bugs/k883-a-lone-relay-gives-an-all-clear.md) |
 | K882 (rest) | A misled home's copy that came before the log's first evidence is not proven until somebody looks it up | open | expected to fail: `TestAForkedCopyThatCameBeforeTheLogsFirstEvidenceIsProven` (sim) | [K882](bugs/k882-a-misled-first-home.md) |
 | K861 (rest) | A dark log's pollen ends if its last head had reached half of the auditors, and those get new disks | open | expected to fail: `TestThePollenOutlivesNewDisksWhenHalfOfTheAuditorsHaveALaterHead` (sim) | [K861](bugs/k861-half-have-the-last-head.md) |
 | K860 (rest) | While a log misleads an auditor for longer than the window, heads of that fork are at only two auditors | open | expected to fail: `TestAMisledAuditorKeepsTheHeadsThatOthersCallConflicting` (sim) | [K860](bugs/k860-folded-on-a-fork.md) |
-| K820 (rest) | A relay that missed its removal together with an auditor gives an all-clear for good, and that auditor confirms evidence | open; no fix tried | expected to fail: `TestARelayThatMissedItsRemovalWithAnAuditorGivesNoAllClear` (sim) | [K820](bugs/k820-a-removal-that-was-missed.md) |
+| K820 (rest) | A relay that missed its removal together with an auditor still gives pollen, and that auditor confirms evidence | open; no fix tried | expected to fail: `TestARelayThatMissedItsRemovalWithAnAuditorGivesNoAllClear` (sim) | [K820](bugs/k820-a-removal-that-was-missed.md) |
 | K808 | While a log signs with two keys, a stripped signature keeps its fork from clients that pin that key | open; no fix tried | expected to fail: `TestAStrippedSignatureKeepsNoForkFromClientsThatPinItsKey` (ledger) | [K808](bugs/k808-a-stripped-signature.md) |
 | K807 (rest) | The documented `verify` command reads only the first page of a log's forks, and warns of that | open | expected to fail: `TestTheDocumentedVerifyCommandFindsAForkOnALogsSecondPage` (cli) | [K807](bugs/k807-verify-of-one-page.md) |
 | K743 (rest) | On a shared storage, a network's first round tells once that the others' earlier heads are set aside | open; cannot be told from a replaced keeper | expected to fail: `TestJavaScriptClientsOfTwoNetworksMayShareAStorage` (test/clients) | [K743](bugs/k743-two-networks-on-one-storage.md) |
@@ -135,6 +140,17 @@ The [threat model](../docs/threat-model.md#what-no-design-avoids) argues that no
 
 | Id | What happens | State | Test | Journal |
 |---|---|---|---|---|
+| K960 | A recount for each hand-in more than doubled the relays' frames, and sixty relays collapsed on a slow machine (caused by K170's fix) | fixed; with too few cores they still do (K48) | `TestHandInsOfAnOrdinaryRelayShareTheirRecounts` (feed) | [K960](bugs/k960-a-recount-for-each-hand-in.md) |
+| K952 | While an auditor was away, a relay whose refill ran out of room said ready, so disks replaced in turn lost heads | fixed | `TestARefillThatRunsOutOfRoomBesideAnAbsentAuditorIsNotRestored` (home) | [K952](bugs/k952-a-refill-without-room.md) |
+| K950 | Relays that were cut off together with one auditor listed no forks, as if they knew | fixed, for relays that follow that auditor themselves | `TestRelaysThatAreCutOffWithOneAuditorGiveNoAllClear` (sim) | [K950](bugs/k950-cut-off-with-an-auditor.md) |
+| K946 | `logs import` passed over a policy's distrust of a known log | fixed | `TestAListsDistrustOfAKnownLogIsNamedOrTaken` (loglist) | [K946](bugs/k946-imported-distrust.md) |
+| K945 | `push` took a network below three auditors without `--force` | fixed | `TestAPushDoesNotGoBelowThreeAuditors` (directory) | [K945](bugs/k945-push-below-three-auditors.md) |
+| K944 | One `[[Log]]` silently dropped every `[[log]]` above it | fixed | `TestANameInTwoSpellingsIsRefused` (tomlfile) | [K944](bugs/k944-two-spellings.md) |
+| K943 | A relay that was catching up from an old directory refused a valid head as `unknown-key` | fixed | `TestARelayThatHasNotCaughtUpCallsNoKeyUnknown` (intake) | [K943](bugs/k943-unknown-key-while-starting.md) |
+| K940 | With about 256 or more listed logs that had no head, a joining auditor or one on a new disk never got ready (not in a584703) | fixed | `TestHundredsOfLogsWithoutAHeadAreRefilledInOneGo` (mirror) | [K940](bugs/k940-many-logs-without-a-head.md) |
+| K933 | Heads of a Sigsum log with one key under two names could carry the host's name, so clients with a policy missed its fork (never released) | fixed | `TestASignatureThatNamesNoListedKeyGetsTheOriginsName` (test/clients) | [K933](bugs/k933-key-under-two-names-got-the-hosts.md) |
+| K932 | On a shared storage, another network's earlier round used up the news that a head is set aside | fixed | `TestAnotherNetworksRoundDoesNotUseUpTheNewsThatAHeadIsSetAside` (test/clients) | [K932](bugs/k932-another-network-used-up-set-aside.md) |
+| K930 | Short signature lines, as Sunlight adds, made about 1% of honest checkpoints fail as "something like another head" (never released) | fixed | `TestShortSignatureLinesOfStrangersAreNoHead` (test/clients) | [K930](bugs/k930-short-signature-lines-taken-for-a-head.md) |
 | K921 | A relay with a new disk was ready before a leaver had replaced its copies | fixed | `TestALeaversHeadsOutliveNewDisksInTurn` (custody) | [K921](bugs/k921-new-disks-beside-a-leaver.md) |
 | K920 | With up to six relays staying, a leaver's heads had only two copies at its removal, and two more losses at that moment lost them | fixed | `TestALeaversHeadsSurviveTwoLossesAtItsRemoval`, `TestALeaverIsReadyWithThreeCopiesAndNoFewer` (custody) | [K920](bugs/k920-a-leavers-third-copy.md) |
 | K885 | A removed auditor confirmed evidence that it could not spread | fixed | `TestARemovedAuditorDoesNotConfirmEvidence` (sim) | [K885](bugs/k885-evidence-at-a-removed-auditor.md) |

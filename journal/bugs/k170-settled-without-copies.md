@@ -15,7 +15,7 @@ Custody and the mix no longer let go of a head for its mark alone. Every other d
 | Then | Now |
 |---|---|
 | One neighbour's syncs of 1.5 s turned 199 of 216 settled hand-ins into `retry`. | A recount names no entry, waits for no sync, and is outside `countServing`. |
-| Five recounts a second capped each connection at five hand-ins a second, and waiting ones filled the door. | 50 a second, and a fair bound on those that wait. |
+| Five recounts a second capped each connection at five hand-ins a second, and waiting ones filled the door. | Up to 50 a second, and a fair bound on those that wait. [K960](k960-a-recount-for-each-hand-in.md) has what that rate cost. |
 | After a restart, the survey filled a slow link and began anew at each timeout. | One step of 256 keys at a time, with rests, and it goes on where it failed. Folding names its keys, and voids nothing else. |
 | `two-cores/flood-replay` missed its 10 s on four full cores. | The cause was never proven. On four cores of a busy machine it misses with and without this fix. A fork now enters the mix before any wait. |
 

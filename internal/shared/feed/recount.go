@@ -19,7 +19,7 @@ import (
 // The mark Settled says that neighbours once had an entry. A recount shows that they still have it.
 // It asks only for their tenure, so it names no entry and waits for no disk.
 const (
-	// Beyond sparingRate a second, recounts share their calls: one for each hand-in would add half to a relay's work.
+	// Beyond sparingRate a second, recounts share their calls: one for each hand-in would be most of a relay's calls.
 	// Once manyWaiting have gathered they go sooner, up to recountRate, so that they do not fill the door.
 	sparingRate, recountRate, recountBurst = 8, 50, 50
 	manyWaiting                            = 16
