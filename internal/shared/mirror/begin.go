@@ -138,10 +138,13 @@ func (m *Mirror) KnowsPledge() bool { return !m.AwaitsPledge() && !m.set.MayLack
 
 // heedPledge keeps a poll from moving the tip to a head that may be off the pledge. The scout follows that instead.
 func (p *poller) heedPledge(ctx context.Context, log *head.Log, h head.Head) error {
+	knew := p.KnowsPledge()
 	if p.fitsPledge(ctx, h.Tree()) {
 		return nil
 	}
-	p.sendScout(ctx, log, h)
+	if p.sendScout(ctx, log, h); !knew {
+		return errPledgeUnread
+	}
 	return errOffPledge
 }
 

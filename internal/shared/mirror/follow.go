@@ -3,6 +3,7 @@ package mirror
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -21,9 +22,10 @@ const (
 )
 
 var (
-	errBadRow    = errors.New("the hashes do not fit the signed head")
-	errOffPledge = errors.New("the head is not known to extend this auditor's pledge")
-	errUnlinked  = errors.New("the auditors' head is not known to be on the branch that this relay follows")
+	errBadRow       = errors.New("the hashes do not fit the signed head")
+	errOffPledge    = errors.New("the head is not known to extend this auditor's pledge")
+	errPledgeUnread = fmt.Errorf("%w, which it has yet to read", errOffPledge)
+	errUnlinked     = errors.New("the auditors' head is not known to be on the branch that this relay follows")
 )
 
 // follow keeps a relay's mirrors up with its auditors'. It stays with one for as

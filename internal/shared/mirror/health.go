@@ -97,10 +97,12 @@ func (p *poller) report(ctx context.Context, polled head.Head, err error) {
 	p.mu.Unlock()
 
 	next := old
+	switch {
+	case size < old.Size && errors.Is(err, errPledgeUnread): // That says nothing of the log.
 	// A stale answer does not end a stall: only reaching its head does.
-	if size >= old.Size || isDeclined(err) || source.IsPruned(err) {
+	case size >= old.Size || isDeclined(err) || source.IsPruned(err):
 		next = stall{}
-	} else if !p.reported.IsZero() && (!polled.IsZero() || !p.Offline()) {
+	case !p.reported.IsZero() && (!polled.IsZero() || !p.Offline()):
 		next.Lasted += min(now.Sub(p.reported), p.set.interval(log)+maxBackoff)
 	}
 	if p.reported.IsZero() {

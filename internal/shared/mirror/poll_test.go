@@ -627,3 +627,22 @@ func TestALogThatCallsEveryHeadOldIsDatedInTheEnd(t *testing.T) {
 		}
 	})
 }
+
+func TestAPollBeforeThePledgesAreReadEndsNoStall(t *testing.T) {
+	inWorld(t, logURL, simlog.Config{Size: 70000, Rate: 100}, func(t *testing.T, w *world) {
+		auditor := w.start("auditor-0")
+		w.log.Set(simlog.Withhold)
+		wait(2 * time.Minute)
+		auditor.set.ExpectPledges() // as after a restart
+		wait(time.Minute)
+		if health := auditor.Health(); health.StalledSince.IsZero() || time.Since(health.StalledSince) < 100*time.Second {
+			t.Errorf("health = %+v, want a long stall", health)
+		}
+		auditor.Resume()
+		auditor.set.NotePledgesRead()
+		w.log.Set()
+		if wait(time.Minute); !auditor.Health().StalledSince.IsZero() {
+			t.Errorf("health = %+v after the log recovered", auditor.Health())
+		}
+	})
+}
