@@ -1,6 +1,6 @@
 # K950: relays that were cut off with one auditor gave an all-clear
 
-**Fixed for relays that follow that auditor. Found by** an independent test of the core, on real processes. a584703 has it too.
+**Fixed in part. Found by** an independent test of the core, on real processes. a584703 has it too.
 
 **How it showed.** One of three zones was cut off, and a log forked outside it. The zone's auditor answered `/v1/forks` with 503. Its two relays listed no forks, so `pollinate` exited 0 there.
 
@@ -12,4 +12,7 @@
 
 **Cost.** One more flag in the peer protocol, sent only when set. A round that needs the list fails if all of a client's relays are in such a zone.
 
-**Left.** By reading: a relay that reaches even that auditor only through another relay is not told. K883's old pollen applies here too.
+**A restart.** An independent test of the fix restarted the zone's auditor. One that has not caught up never says that it is outnumbered, so the all-clear came back.
+A relay now keeps that word until the auditor has caught up. `TestTheRestartOfACutOffAuditorBringsNoAllClear` (sim) shows it.
+
+**Left.** An auditor that starts before it has noticed the cut never says so. `TestRelaysThatAreCutOffWithAStartingAuditorGiveNoAllClear` (sim) is expected to fail, and no fix was tried. By reading: a relay that reaches even that auditor only through another relay is not told. K883's old pollen applies here too.

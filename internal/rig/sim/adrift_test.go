@@ -89,6 +89,38 @@ func TestRelaysThatAreCutOffWithOneAuditorGiveNoAllClear(t *testing.T) {
 	})
 }
 
+func TestTheRestartOfACutOffAuditorBringsNoAllClear(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w, _ := oldWorld(t, 6, 3, simlog.Tiles)
+		heal := w.isolate([]string{w.relays[0], w.relays[1], w.auditors[0]}, false)
+		w.Boot(w.auditors[0])
+		time.Sleep(time.Minute)
+		if code, _ := w.forksAndPollenOf(w.relays[0]); code != http.StatusServiceUnavailable {
+			t.Errorf("the list has status %d", code)
+		}
+		heal()
+		if code, _ := w.forksAndPollenOf(w.relays[0]); code != http.StatusOK {
+			t.Errorf("afterwards the list has status %d", code)
+		}
+	})
+}
+
+func TestRelaysThatAreCutOffWithAStartingAuditorGiveNoAllClear(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w, _ := oldWorld(t, 6, 3, simlog.Tiles)
+		w.BootAll()
+		zone := []string{w.relays[0], w.relays[1], w.auditors[0]}
+		w.Net.Partition(func(from, to string) bool { return slices.Contains(zone, from) != slices.Contains(zone, to) })
+		w.Boot(w.auditors[0])
+		time.Sleep(2 * time.Minute)
+		var symptom error
+		if code, _ := w.forksAndPollenOf(w.relays[0]); code == http.StatusOK {
+			symptom = errors.New("the relay lists no forks, as if it knew")
+		}
+		knownbug.Expect(t, "K950", symptom)
+	})
+}
+
 func TestARelayThatMissedItsRemovalWithAnAuditorGivesNoAllClear(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		w, _ := oldWorld(t, 6, 3, simlog.Tiles)

@@ -188,7 +188,8 @@ func (f *Feed) poll(ctx context.Context, name string, lane Lane, l *link) error 
 		level := f.isLevel(name, page)
 		f.mu.Lock()
 		l.Health, l.ready, l.level, l.tried = Health{Connected: true, LastHeard: clock.Now()}, page.Standing.Ready, level, true
-		if l.outnumbered = page.Standing.Outnumbered; len(page.Blocks) > 0 {
+		l.outnumbered = page.Standing.Outnumbered || l.outnumbered && !l.ready // After a restart it cannot tell until it has caught up.
+		if len(page.Blocks) > 0 {
 			l.brought = l.LastHeard
 		}
 		if want.Roll {
