@@ -9,8 +9,10 @@ Stricter checks found those with R, and following leads or testing fixes those w
 | Id | What happens | State | Test | Journal |
 |---|---|---|---|---|
 | K951 | A site that cannot call out, and has an auditor but no crowd, keeps its forks until it can | open; no fix tried | expected to fail: `TestAForkGetsOutOfASiteThatHasAnAuditor` (sim) | [K951](bugs/k951-a-site-with-an-auditor.md) |
+| K950 (rest) | Relays that are cut off with an auditor that then starts give an all-clear | open; no fix tried | expected to fail: `TestRelaysThatAreCutOffWithAStartingAuditorGiveNoAllClear` (sim) | [K950](bugs/k950-cut-off-with-an-auditor.md) |
 | K942 | A retired log has no pollen once it is listed again, if its auditors left while it was unlisted | open; no fix tried | expected to fail: `TestThePollenOfARetiredLogOutlivesAuditorsThatLeaveWhileItIsUnlisted` (sim) | [K942](bugs/k942-pollen-of-a-relisted-log.md) |
 | K941 | A report of withholding is gone for one `withholding` after a sole auditor's new disk, or new disks in turn while the log is unlisted | open; no fix tried | expected to fail, for the sole auditor: `TestAReportOfWithholdingOutlivesASoleAuditorsDisk` (sim) | [K941](bugs/k941-withholding-after-a-new-disk.md) |
+| K933 (rest) | If a Sigsum key is listed bare too, readers that know only its host's name miss the fork (caused by K933's fix where that name is `key`) | open; no fix tried | expected to fail: `TestAReaderThatKnowsOnlyTheHostsNameOpensTheNetworksHead` (test/clients) | [K933](bugs/k933-key-under-two-names-got-the-hosts.md) |
 | K932 (rest) | On a shared storage, if another network's round comes between an edition that unlists a head's key and the own network's next round, only the other tells that the head is set aside | open | expected to fail: `TestTheHeadsOwnNetworkTellsThatItIsSetAsideAfterAnother` (test/clients) | [K932](bugs/k932-another-network-used-up-set-aside.md) |
 | K931 | Clients stop following a ticket at `held`, so a victim whose fork is proven seconds later exits 0, and hears only in its next round | open; no fix tried | expected to fail: `TestAVictimFollowsAHeldTicketToItsVerdict` (client) | [K931](bugs/k931-clients-stop-at-held.md) |
 | K922 | Many relays that leave together with full backlogs stay unready until those have left | open; no fix tried | expected to fail: `TestLeaversFindTheRoomThatTheyHadBeforeAtThoseThatStay` (custody) | [K922](bugs/k922-leavers-share-one-pool.md) |
@@ -140,7 +142,8 @@ The [threat model](../docs/threat-model.md#what-no-design-avoids) argues that no
 
 | Id | What happens | State | Test | Journal |
 |---|---|---|---|---|
-| K960 | A recount for each hand-in more than doubled the relays' frames, and sixty relays collapsed on a slow machine (caused by K170's fix) | fixed; with too few cores they still do (K48) | `TestHandInsOfAnOrdinaryRelayShareTheirRecounts` (feed) | [K960](bugs/k960-a-recount-for-each-hand-in.md) |
+| K961 | A poll before a restarted auditor had read its pledges took back a report of withholding | fixed | `TestAPollBeforeThePledgesAreReadEndsNoStall` (mirror) | [K961](bugs/k961-a-poll-before-the-pledges.md) |
+| K960 | Nearly each hand-in made a recount of its own, which added to a collapse of sixty relays on a slow machine (caused by K170's fix) | fixed; with too few cores they still collapse (K48) | `TestHandInsOfAnOrdinaryRelayShareTheirRecounts` (feed) | [K960](bugs/k960-a-recount-for-each-hand-in.md) |
 | K952 | While an auditor was away, a relay whose refill ran out of room said ready, so disks replaced in turn lost heads | fixed | `TestARefillThatRunsOutOfRoomBesideAnAbsentAuditorIsNotRestored` (home) | [K952](bugs/k952-a-refill-without-room.md) |
 | K950 | Relays that were cut off together with one auditor listed no forks, as if they knew | fixed, for relays that follow that auditor themselves | `TestRelaysThatAreCutOffWithOneAuditorGiveNoAllClear` (sim) | [K950](bugs/k950-cut-off-with-an-auditor.md) |
 | K946 | `logs import` passed over a policy's distrust of a known log | fixed | `TestAListsDistrustOfAKnownLogIsNamedOrTaken` (loglist) | [K946](bugs/k946-imported-distrust.md) |

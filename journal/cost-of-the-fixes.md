@@ -18,7 +18,7 @@ On two cores both miss the limit: 92 s, against a584703's 59 s, in one run each.
 
 At e2d530c the same scenario took 3.31 ms of CPU for a hand-in (3.20 to 3.40), against a584703's 3.11 (3.08 to 3.47), in three alternating runs.
 
-With all fixes, again in three alternating runs that all passed:
+With most fixes, again in three alternating runs that all passed:
 
 | | a584703 | 47b3d0d2 |
 |---|---|---|
@@ -28,6 +28,15 @@ With all fixes, again in three alternating runs that all passed:
 | Median acknowledgement, ms | 114, 113, 113 | 114, 114, 114 |
 | Worst fork, s | 1.3, 1.5, 1.7 | 1.6, 1.6, 1.6 |
 
-So a hand-in costs 21% more CPU, nearly all at relays. The recount before `durable` (K170, K239) is the likely cause of the frames; the fixes were not timed one by one.
+That was 21% more CPU, nearly all at relays. The frames were the recount before `durable` (K170), which hand-ins [now share](bugs/k960-a-recount-for-each-hand-in.md):
+
+| | a584703 | ed5da81e |
+|---|---|---|
+| CPU for a hand-in, ms | 3.64, 2.94, 3.14 | 3.65, 3.61, 3.92 |
+| Frames for a hand-in | 7.0, 7.0, 6.9 | 9.4, 9.8, 10.0 |
+| Median acknowledgement, ms | 116, 112, 113 | 118, 117, 119 |
+| Worst fork, s | 1.7, 1.7, 1.5 | 1.8, 1.8, 1.5 |
+
+So a hand-in costs about 16% more CPU than in a584703, by the medians. The ranges nearly touch, and the other fixes were not timed one by one.
 
 Not measured: a network with a history, where almanac heads are now sealed, and an edition at size, after which all relays now seal their backlogs again.

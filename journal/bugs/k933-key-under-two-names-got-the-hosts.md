@@ -1,6 +1,6 @@
 # K933: the heads of a Sigsum log with one key under two names could carry the name that policies lack
 
-**Fixed. Found by** an independent test of the clients, on real processes. It came with the fix of K234, and was never released.
+**Fixed in part. Found by** an independent test of the clients, on real processes. It came with the fix of K234, and was never released.
 
 **How it showed.** A log's key is listed bare and under its host's name, and the host's key ID is the smaller. A victim and bystanders with a policy then exited 0 after a fork,
 no true head was proven, and `verify --key` refused the auditors' evidence.
@@ -15,3 +15,6 @@ The order of `key` and `keys` still does not matter.
 **Cost.** One more signature check for such a head. If none of a key's names is the origin, the smallest key ID decides, where a584703 took `key`. A reader must know the name that is chosen.
 
 **Test.** `TestASignatureThatNamesNoListedKeyGetsTheOriginsName` (test/clients).
+
+**Left.** An independent test of the fix listed `key` under the host's name, and the same key bare in `keys`. Readers that know only the host's name then miss the fork, where a584703 served them.
+The fix stays, since `logs add sigsum` writes the other order, and policies know the origin's name. `TestAReaderThatKnowsOnlyTheHostsNameOpensTheNetworksHead` (test/clients) is expected to fail.

@@ -8,6 +8,8 @@
 
 **Fix.** Until the relay has caught up, `unknown-key` becomes `retry`. A relay that has caught up and then stays on an old directory is K216.
 
+An independent test of the fix found that such heads still counted as bad, so a client that obeyed got 429. They no longer do; `TestHeadsThatAStartingRelayCannotKnowAreNoFlood` shows it.
+
 **Cost.** A head of a log that really is unknown gets `retry` from a starting relay.
 
 **Test.** `TestARelayThatHasNotCaughtUpCallsNoKeyUnknown` (internal/relay/intake).

@@ -10,6 +10,7 @@ import (
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/head/headfile"
+	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/machine/must"
 )
 
@@ -41,4 +42,17 @@ func TestASignatureThatNamesNoListedKeyGetsTheOriginsName(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestAReaderThatKnowsOnlyTheHostsNameOpensTheNetworksHead(t *testing.T) {
+	const origin = head.SigsumOriginPrefix + "log"
+	private, tree := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), history.Tree(5)
+	bare := base64.StdEncoding.EncodeToString(must.Get(x509.MarshalPKIXPublicKey(private.Public())))
+	hosts := must.Get(head.VerifierKey("host.example", bare))
+	network := must.Get(head.NewLogs([]head.LogConfig{{Origin: origin, Key: hosts, Keys: []string{bare}}}))
+	reader := must.Get(head.NewLogs([]head.LogConfig{{Origin: origin, Key: hosts}}))
+	signature := ed25519.Sign(private, fmt.Appendf(nil, "%s\n%d\n%v\n", origin, tree.N, tree.Hash))
+	polled := must.Get(network.OpenAny(fmt.Appendf(nil, "size=%d\nroot_hash=%x\nsignature=%x\n", tree.N, tree.Hash[:], signature)))
+	_, err := reader.Open(polled.Bytes())
+	knownbug.Expect(t, "K933", err)
 }

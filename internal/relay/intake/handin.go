@@ -248,6 +248,9 @@ func (d *desk) open(logs *head.Logs, it *item, first bool) (bad bool) {
 		it.head, err = logs.Open(tail)
 		it.isTail = err == nil
 	}
+	if it.result.Reason == api.UnknownKey && guesses == 0 && !d.backend.Ready() { // It gets "retry".
+		return false
+	}
 	// A CT client sends the head of every log that it knows, whether or not this
 	// network does. Those that cost no check count as one at most.
 	return it.format == checkpoints || it.result.Reason != api.UnknownKey || first || guesses > 0
