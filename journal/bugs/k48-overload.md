@@ -73,3 +73,7 @@ and adds an urgent copy of one that the mirror refutes while there is a line. Sw
 
 **`flood-replay` shows this bug.** It failed in CI beside other scenarios, with a worst fork of 14 s for 10. On five cores that other work also used, they were full throughout the flood, and the worst took 20 s.
 CI's queue reserved five for it, so it now runs before the queue, with its limits, load and seed unchanged. That fixes nothing in the product, and a second reader called it an easing. So `TestFloodReplayOnItsShareOfCores` (test/scenarios) also runs it on five cores, where only its exposure is allowed to fail. At adddd2e it took 2.5 s on five cores of its own; which later fix cost the margin was not found. A second reader of both tests found that they check all that the queue did, except that the 10 s can no longer fail under contention.
+
+**The sixty-relay set shows it now and then.** On a machine whose host has other tenants, `honest-logs` [once collapsed](k960-a-recount-for-each-hand-in.md). After that fix, `auditor-alone` once had a fork out in 32 s, for 10.
+All was in time until second 18. Then the rig itself fell up to a second behind, which points to the host, but its share was not recorded. In the next run the worst fork took 2.7 s, with half of the cores idle and up to five taken by the host.
+The scenarios are unchanged and have no mark, so such a spell fails CI.
