@@ -9,7 +9,7 @@ Stricter checks found those with R, and following leads or testing fixes those w
 | Id | What happens | State | Test | Journal |
 |---|---|---|---|---|
 | K951 | A site that cannot call out, and has an auditor but no crowd, keeps its forks until it can | open; no fix tried | expected to fail: `TestAForkGetsOutOfASiteThatHasAnAuditor` (sim) | [K951](bugs/k951-a-site-with-an-auditor.md) |
-| K950 (rest) | Relays that are cut off with an auditor that then starts give an all-clear | open; no fix tried | expected to fail: `TestRelaysThatAreCutOffWithAStartingAuditorGiveNoAllClear` (sim) | [K950](bugs/k950-cut-off-with-an-auditor.md) |
+| K950 (rest) | Relays that are cut off with an auditor give an all-clear once it restarts, unless a steady link had heard that it is outnumbered | open | expected to fail, for one of three ways: `TestRelaysThatAreCutOffWithAStartingAuditorGiveNoAllClear` (sim) | [K950](bugs/k950-cut-off-with-an-auditor.md) |
 | K942 | A retired log has no pollen once it is listed again, if its auditors left while it was unlisted | open; no fix tried | expected to fail: `TestThePollenOfARetiredLogOutlivesAuditorsThatLeaveWhileItIsUnlisted` (sim) | [K942](bugs/k942-pollen-of-a-relisted-log.md) |
 | K941 | A report of withholding is gone for one `withholding` after a sole auditor's new disk, or new disks in turn while the log is unlisted | open; no fix tried | expected to fail, for the sole auditor: `TestAReportOfWithholdingOutlivesASoleAuditorsDisk` (sim) | [K941](bugs/k941-withholding-after-a-new-disk.md) |
 | K933 (rest) | If a Sigsum key is listed bare too, readers that know only its host's name miss the fork (caused by K933's fix where that name is `key`) | open; no fix tried | expected to fail: `TestAReaderThatKnowsOnlyTheHostsNameOpensTheNetworksHead` (test/clients) | [K933](bugs/k933-key-under-two-names-got-the-hosts.md) |

@@ -13,6 +13,8 @@
 **Cost.** One more flag in the peer protocol, sent only when set. A round that needs the list fails if all of a client's relays are in such a zone.
 
 **A restart.** An independent test of the fix restarted the zone's auditor. One that has not caught up never says that it is outnumbered, so the all-clear came back.
-A relay now keeps that word until the auditor has caught up. `TestTheRestartOfACutOffAuditorBringsNoAllClear` (sim) shows it.
+A relay's link now keeps that word until the auditor has caught up. `TestTheRestartOfACutOffAuditorBringsNoAllClear` (sim) shows it.
 
-**Left.** An auditor that starts before it has noticed the cut never says so. `TestRelaysThatAreCutOffWithAStartingAuditorGiveNoAllClear` (sim) is expected to fail, and no fix was tried. By reading: a relay that reaches even that auditor only through another relay is not told. K883's old pollen applies here too.
+**Left.** An auditor that starts before it has noticed the cut never says so. `TestRelaysThatAreCutOffWithAStartingAuditorGiveNoAllClear` (sim) is expected to fail, and no fix was tried.
+Another independent test showed two more ways on real processes, which have no test here. The word goes with the link if the auditor is only a stand-in for that relay (5 of 5 runs), and with a restart of the relay (4 of 4).
+By reading: a relay that reaches even that auditor only through another relay is not told. K883's old pollen applies here too.
