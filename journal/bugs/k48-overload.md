@@ -76,4 +76,5 @@ CI's queue reserved five for it, so it now runs before the queue, with its limit
 
 **The sixty-relay set shows it now and then.** On a machine whose host has other tenants, `honest-logs` [once collapsed](k960-a-recount-for-each-hand-in.md). After that fix, `auditor-alone` once had a fork out in 32 s, for 10.
 All was in time until second 18. Then the rig itself fell up to a second behind, which points to the host, but its share was not recorded. In the next run the worst fork took 2.7 s, with half of the cores idle and up to five taken by the host.
+In the next full CI `partition` collapsed, while the host took 5 to 13 of the 32 cores for a minute and a half. One fork was not at every auditor when the run ended, after 139 s.
 The scenarios are unchanged and have no mark, so such a spell fails CI.
