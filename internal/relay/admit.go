@@ -7,7 +7,6 @@ import (
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/visitor"
 	"keelstone.example/treepollen/internal/relay/intake"
-	"keelstone.example/treepollen/internal/relay/mix"
 	"keelstone.example/treepollen/internal/shared/api"
 	"keelstone.example/treepollen/internal/shared/entry"
 	"keelstone.example/treepollen/internal/shared/feed"
@@ -136,40 +135,6 @@ func (r *Relay) lacking(ctx context.Context, client visitor.ID, recount feed.Rec
 		}
 		return copies != feed.TooFew
 	})
-}
-
-// sendUp seals the climbers that may be acknowledged, with the heads from pages, and says which climbers the mix has taken.
-// The mix comes first: a fork gets out even if no copies can be made.
-func (r *Relay) sendUp(ctx context.Context, in intake.HandIn, climbers, fromPages []climber, t *ticket, ready bool) (taken []bool) {
-	waits := ctx.Err() == nil
-	var isBulk, hasRoom bool
-	if len(climbers) > 0 {
-		var got welcome
-		got, isBulk = r.welcome(in.Client, len(climbers))
-		hasRoom = waits && got <= trickle
-	}
-	entries := make([]mix.Entry, len(climbers))
-	for i := range climbers {
-		c := &climbers[i]
-		entries[i] = r.entryOf(c.head, c, t)
-		entries[i].Bulk, entries[i].Among, entries[i].Spare = isBulk, int32(in.Among), !hasRoom && !c.urgent
-		entries[i].Lodged = ready && waits && !entries[i].Spare && c.seal && r.lodging.admits(c.stay)
-		entries[i].Unkept = c.seal && !entries[i].Lodged
-	}
-	taken = r.mix.HandIn(in.Client, entries)
-	stays := make([]*stay, 0, len(climbers))
-	for i, c := range climbers {
-		if entries[i].Lodged && taken[i] {
-			stays = append(stays, c.stay)
-		}
-	}
-	for _, c := range fromPages {
-		stays = append(stays, c.stay)
-	}
-	if len(stays) > 0 {
-		r.lodging.seal(ctx, visitor.Of(in.Client), stays)
-	}
-	return taken
 }
 
 // issueIfOfUse keeps no ticket for heads that a full backlog has turned away: they get no receipt.
