@@ -40,7 +40,7 @@ type update struct {
 	Lease     time.Duration
 	Title     *Title         `cbor:",omitempty"`
 	Signature []byte         `cbor:",omitempty"`
-	Changed   []Label        `cbor:",omitempty"`
+	Changed   []byte         `cbor:",omitempty"`
 	Bridge    *mirror.Bridge `cbor:",omitempty"`
 }
 
@@ -112,11 +112,13 @@ func (s *Set) serveFollow(ctx context.Context, from string, positions []position
 		if v.Contents == nil || v.Signature == nil || m == nil || seen[p.Log] || p.Version.Life == v.Version.Life && p.Version.Serial > v.Version.Serial {
 			continue
 		}
-		u := update{Log: p.Log, Changed: v.changedSince(p.Version)}
-		if seen[p.Log] = true; sent+len(u.Changed) > MaxLabels {
+		seen[p.Log] = true
+		changed := v.changedSince(p.Version)
+		if sent+len(changed) > MaxLabels {
 			reply.More = true
 			continue
 		}
+		u := update{Log: p.Log, Changed: packLabels(changed)}
 		if v.IsLeased() {
 			u.Lease = time.Until(v.Until)
 		}
@@ -128,7 +130,7 @@ func (s *Set) serveFollow(ctx context.Context, from string, positions []position
 				u.Bridge = &bridge
 			}
 		}
-		reply.Logs, sent = append(reply.Logs, u), sent+len(u.Changed)
+		reply.Logs, sent = append(reply.Logs, u), sent+len(changed)
 	}
 	return reply, s.shares.Wait(ctx, from, sent)
 }
@@ -173,12 +175,13 @@ func (s *Set) apply(old *Contents, u update) (*Contents, error) {
 	if u.Title == nil && old != nil {
 		return old, nil
 	}
-	if u.Title == nil || u.Title.Log != u.Log || slices.ContainsFunc(u.Changed, func(l Label) bool { return !l.Range.isValid() }) {
+	changed, ok := unpackLabels(u.Changed)
+	if u.Title == nil || u.Title.Log != u.Log || !ok {
 		return nil, peer.ErrMalformed
 	}
-	c := &Contents{Title: *u.Title, Labels: u.Changed, Signature: u.Signature}
+	c := &Contents{Title: *u.Title, Labels: changed, Signature: u.Signature}
 	if old != nil && old.Version.Life == c.Version.Life {
-		c.Labels = overlay(old.Labels, u.Changed)
+		c.Labels = overlay(old.Labels, changed)
 	}
 	return c, c.check(s.env.Directory.Get())
 }
