@@ -3,8 +3,10 @@ package relay
 import (
 	"context"
 	"slices"
+	"time"
 
 	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/machine/timing"
 	"keelstone.example/treepollen/internal/machine/visitor"
 	"keelstone.example/treepollen/internal/relay/intake"
 	"keelstone.example/treepollen/internal/shared/api"
@@ -126,6 +128,7 @@ func (r *Relay) lacking(ctx context.Context, client visitor.ID, recount feed.Rec
 	if len(settled) == 0 {
 		return nil
 	}
+	defer timing.Copies.Since(time.Now())
 	ctx, done := r.lodging.awaitRecount(ctx, client)
 	defer done()
 	return slices.DeleteFunc(settled, func(c climber) bool {

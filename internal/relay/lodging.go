@@ -8,6 +8,7 @@ import (
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/fair"
+	"keelstone.example/treepollen/internal/machine/timing"
 	"keelstone.example/treepollen/internal/machine/visitor"
 	"keelstone.example/treepollen/internal/shared/receipt"
 )
@@ -68,6 +69,7 @@ func (l *lodging) admits(s *stay) bool {
 
 // seal makes heads durable, if not too many wait for custodians, and marks those.
 func (l *lodging) seal(ctx context.Context, client visitor.ID, stays []*stay) {
+	defer timing.Custody.Since(time.Now())
 	extra := handInBytes / len(stays)
 	var heads []head.Head
 	l.mu.Lock()

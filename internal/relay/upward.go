@@ -5,6 +5,7 @@ import (
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/clock"
+	"keelstone.example/treepollen/internal/machine/timing"
 	"keelstone.example/treepollen/internal/machine/visitor"
 	"keelstone.example/treepollen/internal/relay/intake"
 	"keelstone.example/treepollen/internal/relay/mix"
@@ -50,7 +51,7 @@ func (r *Relay) entryOf(h head.Head, c *climber, t *ticket) mix.Entry {
 	// The relay's own copy stands in, so that other signature bytes go no further.
 	h, _ = r.public.OwnCopy(h)
 	c.stay = &stay{head: h, urgent: c.urgent}
-	e := mix.Entry{Head: h, Urgent: c.urgent, Index: c.index}
+	e := mix.Entry{Head: h, Urgent: c.urgent, Index: c.index, Came: timing.Now()}
 	if t != nil {
 		e.Ticket = t.id
 	}

@@ -12,6 +12,7 @@ import (
 	"keelstone.example/treepollen/internal/auditor/judge"
 	"keelstone.example/treepollen/internal/machine/host"
 	"keelstone.example/treepollen/internal/machine/must"
+	"keelstone.example/treepollen/internal/machine/timing"
 	"keelstone.example/treepollen/internal/shared/entry"
 	"keelstone.example/treepollen/internal/shared/flow/runner"
 	"keelstone.example/treepollen/internal/shared/home"
@@ -154,6 +155,7 @@ func (d *desk) keep(ctx context.Context, heads []home.Judged) ([]receipt.Finding
 			heads[i].Bridge = found[i].Bridge
 		}
 	}
+	defer timing.Store.Since(time.Now())
 	kept := d.judge.Homes.Keep(ctx, heads)
 	for i, judged := range heads {
 		if kept[i].IsNew && found[i].Evidence == nil {

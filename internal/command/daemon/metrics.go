@@ -8,12 +8,13 @@ import (
 
 	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/machine/peer"
+	"keelstone.example/treepollen/internal/machine/timing"
 	"keelstone.example/treepollen/internal/shared/directory"
 )
 
 // registerMetrics adds what only the process knows. Each mechanism has its own.
 func (n *node) registerMetrics(ready func() bool) {
-	n.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	n.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), timing.Histograms)
 	gauge := func(name, help string, value func() float64) {
 		n.registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "treepollen_" + name, Help: help}, value))
 	}

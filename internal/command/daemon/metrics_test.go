@@ -45,6 +45,9 @@ func TestRulesAndManualNameTheRealMetrics(t *testing.T) {
 		}
 	}
 	for _, name := range served {
+		if family := name[:strings.LastIndex(name, "_")]; strings.Contains(scraped, "# TYPE "+family+" histogram\n") {
+			name = family // Its buckets, sum and count share one explanation.
+		}
 		if !regexp.MustCompile(`# HELP ` + name + ` \S.+\.\n`).MatchString(scraped) {
 			t.Errorf("%s does not explain itself", name)
 		}

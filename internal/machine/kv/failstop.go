@@ -2,8 +2,11 @@ package kv
 
 import (
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"keelstone.example/treepollen/internal/machine/timing"
 )
 
 // Syncs counts how often this process's stores have synced a file or a folder.
@@ -81,12 +84,14 @@ func (f failStopFile) WriteAt(p []byte, offset int64) (_ int, err error) {
 
 func (f failStopFile) Sync() (err error) {
 	defer f.disk.written(f.disk.watchdog.begin(), &err)
+	defer timing.Sync.Since(time.Now())
 	Syncs.Add(1)
 	return f.File.Sync()
 }
 
 func (f failStopFile) SyncData() (err error) {
 	defer f.disk.written(f.disk.watchdog.begin(), &err)
+	defer timing.Sync.Since(time.Now())
 	Syncs.Add(1)
 	return f.File.SyncData()
 }

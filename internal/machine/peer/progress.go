@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"keelstone.example/treepollen/internal/machine/timing"
 	"keelstone.example/treepollen/internal/shared/directory"
 )
 
@@ -52,6 +53,7 @@ func (w stepWriter) Write(data []byte) (written int, err error) {
 			return written, err
 		}
 		n, err := w.conn.Write(data[written:min(written+stepSize, len(data))])
+		timing.Send.Since(began)
 		if written += n; err != nil {
 			return written, err
 		}

@@ -16,6 +16,7 @@ import (
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/fair"
 	"keelstone.example/treepollen/internal/machine/kv"
+	"keelstone.example/treepollen/internal/machine/timing"
 	"keelstone.example/treepollen/internal/shared/receipt"
 )
 
@@ -50,6 +51,8 @@ type Entry struct {
 	Among int32 `cbor:"-"`
 	// WaitUntil ends the grace of a head that may prove to be a tag, in Unix nanoseconds.
 	WaitUntil int64 `cbor:"w,omitzero"`
+	// Came is when its client brought it. It is only for the metrics.
+	Came timing.Stamp `cbor:"c,omitzero"`
 	// Inherited is set for a head from a lapsed relay's parcel. It counts as bulk.
 	Inherited bool `cbor:"-"`
 	// Lodged is set if custody is asked to keep the head. Ticket and Index say where its receipt belongs.
@@ -287,6 +290,7 @@ func (b *Backlog) Release(cutoff, now time.Time) {
 	until, n := cutoff.Sub(b.began), 0
 	for ; n < len(b.uncrowded) && b.uncrowded[n].came <= until; n++ {
 		h := b.uncrowded[n]
+		timing.Round.Took(now.Sub(b.began) - h.came)
 		b.queues[h.class].push(h.line, h.slot)
 		b.counts.addUncrowded(h.slot, -1)
 		b.counts.add(h.slot, 1)

@@ -16,6 +16,7 @@ import (
 	"keelstone.example/treepollen/internal/shared/api"
 	"keelstone.example/treepollen/internal/shared/directory"
 
+	"keelstone.example/treepollen/internal/machine/timing"
 	"keelstone.example/treepollen/internal/machine/visitor"
 )
 
@@ -123,6 +124,7 @@ func (f *front) route(request *fasthttp.RequestCtx, x *exchange) (read bool) {
 	if isHandIn {
 		x.memory = f.handInMemory
 		defer f.metrics.countHandIn(x)
+		defer timing.HandIn.Since(time.Now())
 	}
 	defer x.holdAnswer()
 	if string(request.Method()) == tooLarge {

@@ -7,8 +7,10 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/machine/timing"
 	"keelstone.example/treepollen/internal/shared/almanac"
 	"keelstone.example/treepollen/internal/shared/api"
 	"keelstone.example/treepollen/internal/shared/entry"
@@ -111,6 +113,7 @@ func (d *desk) recall(x *exchange) []almanac.Query {
 	if len(x.items) == 0 || len(x.items) > turnHeads || x.items[0].format != checkpoints || d.flood.flooding(x.from, x.suspect) {
 		return nil
 	}
+	defer timing.LookUp.Since(time.Now())
 	queries := make([]almanac.Query, len(x.items))
 	for i := range x.items {
 		if it := &x.items[i]; it.head.IsZero() && it.result.Status == "" {
@@ -181,7 +184,10 @@ func (d *desk) check(x *exchange, logs *head.Logs, items []*item, hasRoom bool) 
 		perTurn = 1
 	}
 	add := func(at place, turn []*item) bool {
+		queued := time.Now()
 		return d.checks.add(job{at: at, bytes: turnBytes * perTurn / turnHeads, done: &done, run: func() {
+			timing.CheckWait.Since(queued)
+			defer timing.Check.Since(time.Now())
 			for _, it := range turn {
 				if d.flood.flooding(x.from, x.suspect || blamed.Load()) {
 					return

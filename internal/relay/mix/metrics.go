@@ -22,5 +22,6 @@ func (m *Mix) registerMetrics() {
 		func() float64 { return float64(m.Load().Spare) })
 	gauge("treepollen_mix_pace_heads_per_second", "The pace of the road that admission goes by.",
 		func() float64 { return m.Load().Pace })
+	m.handedIn = with.NewCounter(prometheus.CounterOpts{Name: "treepollen_mix_heads_total", Help: "Heads of hand-ins that did not end at the door."})
 	m.receipts = with.NewCounter(prometheus.CounterOpts{Name: "treepollen_mix_receipts_total", Help: "This relay's own heads that have got a receipt."})
 }

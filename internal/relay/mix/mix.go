@@ -67,6 +67,7 @@ type Mix struct {
 	watch    watch
 	// stirred is raised by a crowd, and by news of a round.
 	stirred  clock.Signal
+	handedIn prometheus.Counter
 	receipts prometheus.Counter
 	// arriving keeps the backlog in the order of the times that the core gives.
 	arriving sync.Mutex
@@ -108,6 +109,7 @@ func (m *Mix) arrive(addr netip.Addr, keep func(client uint64, came time.Time)) 
 // HandIn counts a client that brought a valid head, even if it left no entries, and says which
 // entries the backlog had room for. That never depends on whether a head is pending.
 func (m *Mix) HandIn(addr netip.Addr, entries []Entry) (taken []bool) {
+	m.handedIn.Add(float64(len(entries)))
 	var ahead []head.Head
 	for _, e := range entries {
 		if m.hooks.Nearing(e.Head) {

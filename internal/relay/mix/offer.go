@@ -6,6 +6,7 @@ import (
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/clock"
+	"keelstone.example/treepollen/internal/machine/timing"
 	"keelstone.example/treepollen/internal/relay/backlog"
 	"keelstone.example/treepollen/internal/shared/flow/runner"
 	"keelstone.example/treepollen/internal/shared/receipt"
@@ -48,9 +49,14 @@ func (m *Mix) postpone(turn backlog.Turn) {
 }
 
 func (m *Mix) pendingOf(turn backlog.Turn) runner.Pending {
+	if turn.Came != 0 {
+		timing.Offer.Took(turn.Came.Age())
+	}
+	offered := time.Now()
 	return runner.Pending{
 		Head: turn.Head,
 		Done: func(r receipt.Receipt) {
+			timing.Trip.Since(offered)
 			m.receipts.Inc()
 			m.hooks.Receipted(turn.Entry, r)
 			m.backlog.End(turn)

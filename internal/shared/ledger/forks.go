@@ -10,7 +10,9 @@ import (
 
 	"keelstone.example/treepollen/evidence"
 	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/kv"
+	"keelstone.example/treepollen/internal/machine/timing"
 	"keelstone.example/treepollen/internal/shared/entry"
 	"keelstone.example/treepollen/internal/shared/feed"
 )
@@ -270,6 +272,9 @@ func (l *Ledger) KeepEvidence(pieces []Piece) (kept []Piece) {
 	l.Feed.Append(additions)
 	for _, a := range additions {
 		l.with(entry.LogOf(a.Key), func(p *page) { p.forks.show(a.Entry) })
+		if a.Time > l.beforeStart {
+			timing.Evidence.Took(clock.Now().Sub(time.Unix(a.Time, 0)))
+		}
 	}
 	return kept
 }

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"keelstone.example/treepollen/internal/machine/clock"
+	"keelstone.example/treepollen/internal/machine/timing"
 )
 
 const (
@@ -141,6 +142,7 @@ func (s *server) send(ctx context.Context, r request) (status int, a answer, err
 		return 0, answer{}, err
 	}
 	maps.Copy(request.Header, r.conditions)
+	defer timing.Log.Since(time.Now())
 	response, err := s.client.Do(request)
 	if err != nil {
 		return 0, answer{}, err

@@ -110,6 +110,7 @@ func (r *Runner) address(p *post, road int, stage Stage, up []flow.Offers[*Offer
 		return p.frames[l]
 	}
 	for _, sent := range up {
+		timeStays(stage, sent.Heads...)
 		part := frameTo(flow.Up, sent.To).part(road, stage+1)
 		if part.Offers = sent.Heads; stage == own {
 			part.Need = r.sources[road].need

@@ -2,6 +2,7 @@ package runner
 
 import (
 	"crypto/sha256"
+	"time"
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/shared/flow"
@@ -53,6 +54,8 @@ type Offer struct {
 	Detours uint8 `cbor:"d,omitzero"`
 	// verified is set once this node has checked Head.
 	verified head.Head
+	// came is when it reached this node.
+	came time.Time
 	// lastCarrier is shared by the offers of one of this node's own heads.
 	lastCarrier *string
 }

@@ -270,6 +270,7 @@ func (r *Runner) receive(l *link, f *Frame) error {
 			if stage == Carrier && road == ordinary {
 				r.hops[road][stage].Needs(l.name, p.Need)
 			}
+			stamp(p.Offers)
 			if err := r.hops[road][stage].Offered(l.name, p.Offers); err != nil {
 				return err
 			}

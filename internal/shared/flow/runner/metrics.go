@@ -3,11 +3,31 @@ package runner
 import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"time"
 
+	"keelstone.example/treepollen/internal/machine/timing"
 	"keelstone.example/treepollen/internal/shared/flow"
 )
 
 type metrics struct{ frames, offers, firstOffers prometheus.Counter }
+
+var stays = [stages]*timing.Phase{own: timing.Source, Carrier: timing.Carrier, Exit: timing.Exit, Entry: timing.Entry, Home: timing.Home}
+
+// stamp is for offers that have just come.
+func stamp(offers []*Offer) {
+	now := time.Now()
+	for _, o := range offers {
+		o.came = now
+	}
+}
+
+// timeStays is for offers that leave a stage now.
+func timeStays(at Stage, offers ...*Offer) {
+	now := time.Now()
+	for _, o := range offers {
+		stays[at].Took(now.Sub(o.came))
+	}
+}
 
 func (r *Runner) registerMetrics() {
 	with := promauto.With(r.env.Metrics)

@@ -78,6 +78,7 @@ func (r *Runner) sign(isWave bool) {
 	defer r.mu.Unlock()
 	for i, j := range jobs {
 		if findings[i].Head == j.subject {
+			timeStays(Home, j.job.Head)
 			j.job.Answer(encoded[i])
 		} else {
 			j.job.Reassure(encoded[i])

@@ -121,7 +121,7 @@ func (s *source) beat() (offers []*Offer) {
 	}
 	s.leaving, s.began = map[head.ID]*flight{}, time.Now()
 	for _, f := range s.flow.Beat(s.next) {
-		offers = append(offers, &Offer{Head: f.head.Bytes(), Nonce: s.nonce(s.offered), verified: f.head, lastCarrier: &f.lastCarrier})
+		offers = append(offers, &Offer{Head: f.head.Bytes(), Nonce: s.nonce(s.offered), verified: f.head, came: s.began, lastCarrier: &f.lastCarrier})
 		s.offered++
 	}
 	s.runner.metrics.offers.Add(float64(len(offers)))
