@@ -8,6 +8,8 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"golang.org/x/sync/semaphore"
+
 	"keelstone.example/treepollen/internal/machine/bubble"
 )
 
@@ -31,12 +33,12 @@ func TestAnUnsentRequestIsNotOverwritten(t *testing.T) {
 	const store Method[[]byte, int] = "store"
 	own, another := bytes.Repeat([]byte{1}, 4000), bytes.Repeat([]byte{2}, 4000)
 	for name, strike := range map[string]func(*route, context.CancelFunc){
-		"the peer replies early": func(r *route, _ context.CancelFunc) { r.open[1] <- frame{kind: kindReply, body: Encode(0)} },
+		"the peer replies early": func(r *route, _ context.CancelFunc) { r.open[1].reply <- frame{kind: kindReply, body: Encode(0)} },
 		"the caller gives up":    func(_ *route, cancel context.CancelFunc) { cancel() },
 		"the connection fails":   func(r *route, _ context.CancelFunc) { r.fail(errors.New("lost")) },
 	} {
 		bubble.Test(t, func(t *testing.T) {
-			r := &route{queue: make(chan frame), dialed: make(chan struct{}), open: map[uint32]chan frame{}}
+			r := &route{queue: make(chan frame), dialed: make(chan struct{}), open: map[uint32]*openCall{}, window: semaphore.NewWeighted(lane{}.bytesInHand())}
 			r.ctx, r.fail = context.WithCancelCause(t.Context())
 			r.conn, _ = net.Pipe()
 			close(r.dialed)

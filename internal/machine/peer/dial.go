@@ -10,6 +10,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"keelstone.example/treepollen/internal/shared/directory"
 )
 
@@ -19,14 +21,26 @@ const (
 	maxOpenCalls   = 1024
 )
 
+var errTooManyCalls = errors.New("too many calls are unanswered")
+
+// lane names one of the two connections that a node may have with a peer.
+type lane struct {
+	peer  string
+	quick bool
+}
+
 // route is one attempt to connect to a peer, and then the connection.
 type route struct {
 	node    directory.Node
+	lane    lane
 	ctx     context.Context // Ends, with the cause, when the route has failed.
 	fail    context.CancelCauseFunc
 	queue   chan frame
 	dialed  chan struct{}
 	streams *streams
+	// window is this node's share at the peer. Calls wait for it here, where they hold up no
+	// stream, and where one that is given up costs the peer nothing.
+	window *semaphore.Weighted
 
 	mu       sync.Mutex
 	conn     net.Conn
@@ -35,19 +49,27 @@ type route struct {
 	idle     time.Duration // How long the connection may go unused.
 	lastCall uint32
 	steps    int64 // Of large frames, in both directions.
-	open     map[uint32]chan frame
+	open     map[uint32]*openCall
+}
+
+// openCall is a call that has no reply yet, though its caller may have given up.
+type openCall struct {
+	reply chan frame
+	// weight is what it has of the window.
+	weight int64
 }
 
 // Call implements Network.
 func (t *TLS) Call(ctx context.Context, to, method string, request []byte) ([]byte, error) {
-	if len(request) > MaxMessage {
+	via := lane{to, IsQuick(method)}
+	if int64(len(request)+callWeight) > via.bytesInHand() {
 		return nil, errTooLarge
 	}
 	node, err := t.welcome(to)
 	if err != nil {
 		return nil, err
 	}
-	reply, err := t.routeTo(node).call(ctx, method, request)
+	reply, err := t.routeTo(node, via).call(ctx, method, request)
 	if err != nil {
 		return nil, fmt.Errorf("%s on %s: %w", method, to, err)
 	}
@@ -60,7 +82,7 @@ func (t *TLS) Open(ctx context.Context, to, name string, accept Accept) (*Stream
 	if err != nil {
 		return nil, err
 	}
-	r := t.routeTo(node)
+	r := t.routeTo(node, lane{peer: to})
 	if err := r.awaitDial(ctx); err != nil {
 		return nil, fmt.Errorf("%s on %s: %w", name, to, err)
 	}
@@ -77,11 +99,11 @@ func (r *route) usedByStream() {
 	}
 }
 
-func (t *TLS) routeTo(node directory.Node) *route {
+func (t *TLS) routeTo(node directory.Node, via lane) *route {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	pause := minRedialPause
-	if old := t.routes[node.Name]; old != nil {
+	if old := t.routes[via]; old != nil {
 		old.mu.Lock()
 		retryAt := old.retryAt
 		old.mu.Unlock()
@@ -95,18 +117,18 @@ func (t *TLS) routeTo(node directory.Node) *route {
 		}
 	}
 	r := &route{
-		node: node, pause: pause,
-		queue: make(chan frame, 16), dialed: make(chan struct{}), open: map[uint32]chan frame{},
+		node: node, lane: via, pause: pause, window: semaphore.NewWeighted(via.bytesInHand()),
+		queue: make(chan frame, 16), dialed: make(chan struct{}), open: map[uint32]*openCall{},
 	}
 	r.ctx, r.fail = context.WithCancelCause(context.Background())
 	r.streams = &streams{ctx: r.ctx, hangUp: r.fail, peer: node.Name, write: writerTo(r.ctx, r.queue)}
-	t.routes[node.Name] = r
+	t.routes[via] = r
 	go t.run(r)
 	return r
 }
 
 func (t *TLS) run(r *route) {
-	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: handshakeLimit, KeepAlive: -1}, Config: t.callerConfig(r.node)}
+	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: handshakeLimit, KeepAlive: -1}, Config: t.callerConfig(r.node, r.lane)}
 	if from := t.config.DialFrom; from.IsValid() {
 		dialer.NetDialer.LocalAddr = &net.TCPAddr{IP: from.AsSlice()}
 	}
@@ -139,8 +161,8 @@ func (t *TLS) run(r *route) {
 
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.routes[r.node.Name] == r {
-		delete(t.routes, r.node.Name)
+	if t.routes[r.lane] == r {
+		delete(t.routes, r.lane)
 	}
 }
 
@@ -161,7 +183,7 @@ func (t *TLS) readReplies(r *route) error {
 			if !kind.ofStream() {
 				return nil // This node has asked for it.
 			}
-			return t.charge(r.ctx, t.shareOf(r.node.Name), r.node, size)
+			return t.charge(r.ctx, t.shareOf(r.lane), r.node, size)
 		}, r.moved)
 		if err != nil {
 			return err
@@ -175,15 +197,14 @@ func (t *TLS) readReplies(r *route) error {
 			r.usedByStream()
 			continue
 		}
-		r.mu.Lock()
-		waiter, asked := r.open[f.call]
-		delete(r.open, f.call)
-		r.setDeadline()
-		r.mu.Unlock()
-		if !asked {
+		call := r.end(f.call)
+		if call == nil {
 			return errors.New("a reply to no request")
 		}
-		waiter <- f
+		r.mu.Lock()
+		r.setDeadline()
+		r.mu.Unlock()
+		call.reply <- f
 	}
 }
 
@@ -205,8 +226,16 @@ func (r *route) call(ctx context.Context, method string, request []byte) ([]byte
 	if err := r.awaitDial(ctx); err != nil {
 		return nil, err
 	}
-	number, waiter := r.begin(ctx.Value(briefKey{}) != nil)
+	number, waiter, err := r.begin(ctx.Value(briefKey{}) != nil)
+	if err != nil {
+		return nil, err
+	}
 	r.offerProgress(ctx, number)
+	if err := r.awaitWindow(ctx, number, int64(len(request)+callWeight)); err != nil {
+		r.end(number)
+		return nil, err
+	}
+	Carried(ctx, r.ctx)
 	queue, taken := r.queue, make(chan struct{})
 	for {
 		select {
@@ -219,7 +248,7 @@ func (r *route) call(ctx context.Context, method string, request []byte) ([]byte
 			return f.result()
 		case <-ctx.Done():
 			if queue != nil {
-				r.withdraw(number)
+				r.end(number)
 			}
 			return nil, ctx.Err()
 		case <-r.ctx.Done():
@@ -245,26 +274,52 @@ func (r *route) awaitTaken(ctx context.Context, taken <-chan struct{}) bool {
 	return false
 }
 
-func (r *route) begin(brief bool) (uint32, chan frame) {
+func (r *route) begin(brief bool) (uint32, chan frame, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if len(r.open) >= maxOpenCalls {
+		return 0, nil, errTooManyCalls
+	}
 	if !brief {
 		r.idle = idleLimit
 	}
 	r.lastCall++
-	waiter := make(chan frame, 1)
-	r.open[r.lastCall] = waiter
+	call := &openCall{reply: make(chan frame, 1)}
+	r.open[r.lastCall] = call
 	if len(r.open) == 1 {
 		r.setDeadline()
-	} else if len(r.open) > maxOpenCalls {
-		r.fail(errors.New("too many calls are unanswered"))
 	}
-	return r.lastCall, waiter
+	return r.lastCall, call.reply, nil
 }
 
-// withdraw forgets a call that was never sent.
-func (r *route) withdraw(number uint32) {
+func (r *route) awaitWindow(ctx context.Context, number uint32, weight int64) error {
+	if !r.window.TryAcquire(weight) {
+		waiting, stop := context.WithCancel(ctx)
+		defer stop()
+		defer context.AfterFunc(r.ctx, stop)()
+		if r.window.Acquire(waiting, weight) != nil {
+			return cmp.Or(ctx.Err(), context.Cause(r.ctx))
+		}
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	delete(r.open, number)
+	call := r.open[number]
+	if call == nil {
+		r.window.Release(weight)
+		return errors.New("a reply came before its request")
+	}
+	call.weight = weight
+	return nil
+}
+
+// end forgets a call that was answered, or never sent. It returns nil for one that is not open.
+func (r *route) end(number uint32) *openCall {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	call := r.open[number]
+	if call != nil {
+		delete(r.open, number)
+		r.window.Release(call.weight)
+	}
+	return call
 }

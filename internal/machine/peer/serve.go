@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -22,8 +23,23 @@ const (
 	// allows 1,000 small calls a second, 256 at a time.
 	callWeight     = 16 << 10
 	bytesPerSecond = 16 << 20
-	bytesInHand    = MaxMessage + callWeight
+	// Quick methods have a sixteenth of that besides.
+	quickBytesPerSecond = bytesPerSecond / 16
 )
+
+func (l lane) bytesInHand() int64 {
+	if l.quick {
+		return MaxQuickRequest + callWeight
+	}
+	return MaxMessage + callWeight
+}
+
+func (l lane) bytesPerSecond() rate.Limit {
+	if l.quick {
+		return quickBytesPerSecond
+	}
+	return bytesPerSecond
+}
 
 // Each source address may start this many handshakes under one name.
 const (
@@ -70,12 +86,12 @@ func (t *TLS) serveConn(ctx context.Context, raw *stranger, strangers *lobby, ga
 	defer hangUp()
 	context.AfterFunc(ctx, func() { _ = raw.Close() })
 
-	conn, node, err := t.handshake(ctx, raw, gate)
+	conn, node, via, err := t.handshake(ctx, raw, gate)
 	if strangers.leave(raw); err != nil {
 		t.config.Log.Debug("a peer's handshake failed", "err", err)
 		return
 	}
-	share := t.shareOf(node.Name)
+	share := t.shareOf(via)
 	t.replaceConnection(share, hangUp)
 	replies := make(chan frame)
 	streams := &streams{ctx: ctx, hangUp: func(error) { hangUp() }, peer: node.Name, write: writerTo(ctx, replies), handler: handler}
@@ -93,9 +109,13 @@ func (t *TLS) serveConn(ctx context.Context, raw *stranger, strangers *lobby, ga
 		var reportedAt time.Time
 		request, err := readFrame(conn, func(kind frameKind, size int) error {
 			reportedAt = time.Now()
+			if via.quick && (kind.ofStream() || size > MaxQuickRequest) {
+				return errors.New("work on the connection for quick methods")
+			}
 			if err := t.charge(ctx, share, node, size); err != nil || kind.ofStream() {
 				return err
 			}
+			// A caller that keeps to its window waits here only for the handlers of its last connection.
 			streams.deaf.Store(true)
 			defer streams.deaf.Store(false)
 			weight := size + callWeight
@@ -128,7 +148,7 @@ func (t *TLS) serveConn(ctx context.Context, raw *stranger, strangers *lobby, ga
 	}
 }
 
-func (t *TLS) handshake(ctx context.Context, raw net.Conn, gate *handshakeGate) (conn *tls.Conn, node directory.Node, err error) {
+func (t *TLS) handshake(ctx context.Context, raw net.Conn, gate *handshakeGate) (conn *tls.Conn, node directory.Node, via lane, err error) {
 	conn = tls.Server(raw, &tls.Config{
 		MinVersion: tls.VersionTLS13,
 		GetConfigForClient: func(hello *tls.ClientHelloInfo) (_ *tls.Config, err error) {
@@ -138,6 +158,7 @@ func (t *TLS) handshake(ctx context.Context, raw net.Conn, gate *handshakeGate) 
 			if !gate.allow(raw.RemoteAddr(), node.Name) {
 				return nil, errors.New("too many handshakes")
 			}
+			via = lane{node.Name, slices.Contains(hello.SupportedProtos, quickName)}
 			return t.serverConfig(node, hello.SupportedProtos), nil
 		},
 	})
@@ -146,16 +167,16 @@ func (t *TLS) handshake(ctx context.Context, raw net.Conn, gate *handshakeGate) 
 	if err = conn.HandshakeContext(ctx); err == nil {
 		err = t.checkProtocol(node.Name, conn)
 	}
-	return conn, node, err
+	return conn, node, via, err
 }
 
-func (t *TLS) shareOf(name string) *caller {
+func (t *TLS) shareOf(via lane) *caller {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.callers[name] == nil {
-		t.callers[name] = &caller{rate: rate.NewLimiter(bytesPerSecond, 2*bytesInHand), inHand: semaphore.NewWeighted(bytesInHand), hangUp: func() {}}
+	if t.callers[via] == nil {
+		t.callers[via] = &caller{rate: rate.NewLimiter(via.bytesPerSecond(), 2*int(via.bytesInHand())), inHand: semaphore.NewWeighted(via.bytesInHand()), hangUp: func() {}}
 	}
-	return t.callers[name]
+	return t.callers[via]
 }
 
 // replaceConnection hangs up on a peer's earlier connection.

@@ -5,9 +5,11 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"golang.org/x/sync/semaphore"
 	"io"
 	"net"
 	"slices"
@@ -60,7 +62,7 @@ func (c slowCall) make(t *testing.T) (err error) {
 	synctest.Test(t, func(t *testing.T) {
 		network, node := networkWith(cmp.Or(c.role, directory.Relay))
 		near, far := net.Pipe()
-		r := &route{node: node, conn: near, idle: idleLimit, queue: make(chan frame, 1), dialed: make(chan struct{}), open: map[uint32]chan frame{}}
+		r := &route{node: node, conn: near, idle: idleLimit, queue: make(chan frame, 1), dialed: make(chan struct{}), open: map[uint32]*openCall{}, window: semaphore.NewWeighted(lane{}.bytesInHand())}
 		r.ctx, r.fail = context.WithCancelCause(t.Context())
 		r.streams = &streams{ctx: r.ctx, hangUp: r.fail, write: func(frame) {}}
 		stream := must.Get(r.streams.start("test.waits", func(*Stream) (Receive, error) { return func([]byte) error { return nil }, nil }))
@@ -115,5 +117,5 @@ func networkWith(role directory.Role) (*TLS, directory.Node) {
 	}
 	live := directory.NewLive(must.Get(directory.Sign(spec, keyOf(0))), nil)
 	node, _ := live.Get().Node("node-0")
-	return &TLS{config: TLSConfig{Directory: live, Bans: &Bans{}}, callers: map[string]*caller{}}, node
+	return &TLS{config: TLSConfig{Directory: live, Bans: &Bans{}}, callers: map[lane]*caller{}}, node
 }

@@ -49,8 +49,8 @@ type TLS struct {
 	certificate, oldCertificate tls.Certificate
 
 	mu      sync.Mutex
-	routes  map[string]*route
-	callers map[string]*caller
+	routes  map[lane]*route
+	callers map[lane]*caller
 	// foreign says when each peer last spoke another protocol.
 	foreign  map[string]time.Time
 	expiries map[string]time.Time
@@ -58,7 +58,7 @@ type TLS struct {
 
 // NewTLS makes a node's Network. It connects to a peer at the first call.
 func NewTLS(config TLSConfig) (*TLS, error) {
-	t := &TLS{config: config, routes: map[string]*route{}, callers: map[string]*caller{}, foreign: map[string]time.Time{}, expiries: map[string]time.Time{}}
+	t := &TLS{config: config, routes: map[lane]*route{}, callers: map[lane]*caller{}, foreign: map[string]time.Time{}, expiries: map[string]time.Time{}}
 	var err error
 	if t.certificate, err = certify(config.Key); err == nil && config.OldKey != nil {
 		t.oldCertificate, err = certify(config.OldKey)
@@ -128,8 +128,11 @@ func (t *TLS) hasExpired(oldKey ed25519.PublicKey) bool {
 	return !time.Now().Before(t.expiries[string(oldKey)])
 }
 
-func (t *TLS) callerConfig(node directory.Node) *tls.Config {
+func (t *TLS) callerConfig(node directory.Node, via lane) *tls.Config {
 	config := t.pinnedTo(node)
+	if via.quick {
+		config.NextProtos = append(config.NextProtos, quickName)
+	}
 	config.NextProtos = append(config.NextProtos, expecting(node.Key))
 	config.GetClientCertificate = func(request *tls.CertificateRequestInfo) (*tls.Certificate, error) {
 		certificate := t.certificateToShow([]string{string(slices.Concat(request.AcceptableCAs...))})

@@ -110,6 +110,8 @@ func (e *Endpoint) awake() bool {
 type outcome struct {
 	reply []byte
 	err   error
+	// life is that of the endpoint that replied.
+	life context.Context
 }
 
 // Call implements peer.Network.
@@ -117,7 +119,7 @@ func (e *Endpoint) Call(ctx context.Context, to, method string, request []byte) 
 	if e.bans.Banned(to) {
 		return nil, peer.ErrBanned
 	}
-	if len(request) > peer.MaxMessage {
+	if len(request) > peer.MaxMessage || len(request) > peer.MaxQuickRequest && peer.IsQuick(method) {
 		return nil, errors.New("peertest: the request is too large")
 	}
 	reply, err := e.call(ctx, to, method, request)
@@ -142,6 +144,9 @@ func (e *Endpoint) call(ctx context.Context, to, method string, request []byte) 
 	defer silence.Stop()
 	select {
 	case result := <-done:
+		if result.life != nil {
+			peer.Carried(ctx, result.life)
+		}
 		return result.reply, result.err
 	case <-silence.C:
 		return nil, errors.New("peertest: no answer")
@@ -173,6 +178,7 @@ func (e *Endpoint) deliver(to, method string, request []byte) (result outcome, a
 	if n.Tap != nil {
 		n.Tap(e.name, to, method, request)
 	}
+	result.life = target.life
 	result.reply, result.err = peer.Exchange(target.life, target.handler, e.name, method, request)
 	if !target.awake() || !e.travel() || !e.awake() {
 		return outcome{err: errDown}, true
