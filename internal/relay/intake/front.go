@@ -1,11 +1,13 @@
 package intake
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
 	"net"
 	"net/http"
+	"runtime"
 	"runtime/debug"
 	"time"
 
@@ -39,6 +41,7 @@ type front struct {
 	reads     *queue
 	proxies   visitor.Proxies
 	limits    limits
+	cores     int
 	directory squeeze.Memo
 	// No other route can use up the memory of hand-ins.
 	memory, handInMemory *memory
@@ -51,7 +54,7 @@ func newFront(ctx context.Context, config Config) *front {
 	f := &front{
 		ctx: ctx, other: config.Other, reads: newQueue(readTurns, bounds.sources), proxies: config.TrustedProxies,
 		limits: bounds, memory: newMemory(bounds.otherMessages), handInMemory: newMemory(bounds.handIns),
-		metrics: newMetrics(config.Metrics), log: config.Log,
+		metrics: newMetrics(config.Metrics), log: config.Log, cores: cmp.Or(config.Cores, runtime.GOMAXPROCS(0)),
 	}
 	if f.porch = newPorch(f); config.Backend != nil {
 		f.desk = newDesk(config.Backend, bounds, f.metrics)

@@ -10,7 +10,6 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
-	"runtime"
 	"sync"
 	"time"
 
@@ -43,8 +42,9 @@ type Config struct {
 	Other http.Handler
 	// TrustedProxies are the front proxies whose X-Forwarded-For is believed.
 	TrustedProxies []netip.Prefix
-	// Memory is as in host.Env.
+	// Memory and Cores are as in host.Env.
 	Memory int64
+	Cores  int
 	// TLS, if not nil, turns on HTTPS, with session resumption.
 	TLS     *tls.Config
 	Log     *slog.Logger
@@ -73,7 +73,7 @@ func Serve(ctx context.Context, ln net.Listener, config Config) error {
 		bounded.porch = f.porch
 	}
 	var accepting sync.WaitGroup
-	for range 1 + runtime.GOMAXPROCS(0)/coresPerAcceptor {
+	for range 1 + f.cores/coresPerAcceptor {
 		accepting.Go(func() { _ = server.Serve(streams) }) // It ends once the listener is closed.
 	}
 	accepting.Wait()
@@ -110,7 +110,7 @@ func (f *front) startWorkers(workers *sync.WaitGroup) {
 		return
 	}
 	workers.Go(func() { f.desk.readLate(f.ctx, f.guard) })
-	for range runtime.GOMAXPROCS(0) {
+	for range f.cores {
 		workers.Go(func() { f.desk.checks.work(f.ctx, 1, f.guard) })
 		workers.Go(func() { f.desk.collects.work(f.ctx, 1, f.guard) })
 	}
