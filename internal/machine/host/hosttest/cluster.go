@@ -110,7 +110,7 @@ func (c *Cluster) Start(name string, build func(host.Env) func(context.Context))
 	c.Crash(name)
 	_, used := c.usedKeys.Load(name)
 	env := host.Env{
-		Self: name, Key: Key(name), KeyIsNew: !used, Directory: directory.NewLive(c.Directory().WithVerifier(verifyOnce), nil),
+		Self: name, Key: Key(name), KeyIsNew: !used, Directory: directory.NewLive(c.Directory().WithVerifier(VerifyOnce), nil),
 		Store: c.Disk(name), Mux: &peer.Mux{}, Bans: &peer.Bans{}, LogClient: &http.Client{Transport: c.Logs},
 		Log: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
 		NoteKeyUsed: func() error { c.usedKeys.Store(name, true); return nil },

@@ -11,9 +11,9 @@ import (
 // validSignatures holds digests of some keys, signatures and messages that passed.
 var validSignatures [1 << 16]atomic.Pointer[[sha256.Size]byte]
 
-// verifyOnce is a head.Ed25519Verifier with the standard library's verdicts. It spares the nodes
+// VerifyOnce is a head.Ed25519Verifier with the standard library's verdicts. It spares the nodes
 // of one process from all checking the same head.
-func verifyOnce(public ed25519.PublicKey) func(message, sig []byte) bool {
+func VerifyOnce(public ed25519.PublicKey) func(message, sig []byte) bool {
 	return func(message, sig []byte) bool {
 		if len(sig) != ed25519.SignatureSize {
 			return false

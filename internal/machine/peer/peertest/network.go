@@ -25,6 +25,8 @@ type Network struct {
 	Delay time.Duration
 	// Tap, if set before any call, sees every request that is delivered.
 	Tap func(from, to, method string, request []byte)
+	// Work, if set before any call, is the time that a node takes to send or receive a frame.
+	Work func(node, method string, bytes int)
 
 	mu        sync.RWMutex
 	endpoints map[string]*Endpoint
@@ -165,6 +167,7 @@ func growStack(i int) byte {
 
 func (e *Endpoint) deliver(to, method string, request []byte) (result outcome, arrives bool) {
 	n := e.network
+	e.work(method, request)
 	if !e.awake() || !e.travel() {
 		return outcome{err: errDown}, true
 	}
@@ -179,12 +182,21 @@ func (e *Endpoint) deliver(to, method string, request []byte) (result outcome, a
 		n.Tap(e.name, to, method, request)
 	}
 	result.life = target.life
+	target.work(method, request)
 	result.reply, result.err = peer.Exchange(target.life, target.handler, e.name, method, request)
+	target.work(method, result.reply)
 	if !target.awake() || !e.travel() || !e.awake() {
 		return outcome{err: errDown}, true
 	}
 	_, lost = n.reach(e.name, to)
+	e.work(method, result.reply)
 	return result, !lost
+}
+
+func (e *Endpoint) work(method string, message []byte) {
+	if e.network.Work != nil {
+		e.network.Work(e.name, method, len(message))
+	}
 }
 
 func (e *Endpoint) travel() bool { return e.network.Delay == 0 || clock.Sleep(e.life, e.network.Delay) }

@@ -63,7 +63,9 @@ func (s *side) carry(to *side, name string, message []byte, arrive func()) {
 	s.arrived = arrived
 	go func() {
 		defer func() { <-s.inFlight; close(arrived) }()
+		s.work(name, message)
 		left := s.awake() && s.travel()
+		to.work(name, message)
 		<-earlier
 		if s.broken = s.broken || !left || !s.cross(to); s.broken {
 			return

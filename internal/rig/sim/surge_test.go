@@ -1,0 +1,74 @@
+package sim_test
+
+import (
+	"flag"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+)
+
+// A capacity is the most that a network sustains each second, with all hand-ins timely and a
+// backlog under 2.5 s of work. TestSurgeByHand finds it.
+type capacity struct{ handIns, receipts float64 }
+
+// A rated network has a known capacity.
+type rated struct {
+	surgeNetwork
+	capacity
+}
+
+var (
+	// Its auditors are the limit.
+	wholeNetwork = rated{surgeNetwork{relayCount: 8, auditorCount: 5, busiestRelay: 30, otherRelays: 30, eachAuditor: 35}, capacity{55, 160}}
+	// Its relays are the limit.
+	slowRelays = rated{surgeNetwork{relayCount: 8, auditorCount: 5, busiestRelay: 50, otherRelays: 50, eachAuditor: 15}, capacity{55, 155}}
+	oneRelay   = rated{surgeNetwork{relayCount: 8, auditorCount: 5, busiestRelay: 40, otherRelays: 10, eachAuditor: 10, oneRelay: true}, capacity{45, 130}}
+)
+
+func (r rated) withLogs(quota int, delay time.Duration) rated {
+	r.logQuota, r.logDelay = quota, delay
+	return r
+}
+
+var (
+	surgeSteps = flag.String("surge", "", "the steps of TestSurgeByHand, as in 2x60,0.67x60: times the capacity, and seconds; 1x30/2 has half of each core")
+	surgeOn    = flag.String("surge-on", "network", "its network: network, slow-relays, one-relay, limited-logs or late-logs")
+)
+
+// TestSurgeByHand prints what a network does under the loads that the flags name.
+func TestSurgeByHand(t *testing.T) {
+	if *surgeSteps == "" {
+		t.Skip("set -surge to run this")
+	}
+	network, known := map[string]rated{
+		"network": wholeNetwork, "slow-relays": slowRelays, "one-relay": oneRelay,
+		"limited-logs": wholeNetwork.withLogs(10, 0), "late-logs": wholeNetwork.withLogs(0, 2*time.Second),
+	}[*surgeOn]
+	if !known {
+		t.Fatalf("-surge-on names no network: %q", *surgeOn)
+	}
+	simulate(t, func(t *testing.T) {
+		s, steps := newSurge(t, network.surgeNetwork), strings.Split(*surgeSteps, ",")
+		s.offer(network.handIns*2/3, sampleEvery, false)
+		var spans []span
+		for _, step := range steps {
+			times, seconds, slowdown := 0.0, 0, 1.0
+			if read, _ := fmt.Sscanf(strings.Replace(step, "x", " ", 1), "%g %d/%g", &times, &seconds, &slowdown); read < 2 || seconds%10 != 0 {
+				t.Fatalf("%q is not like 2x60, with whole tens of seconds", step)
+			}
+			s.slowDown(slowdown)
+			spans = append(spans, s.offer(times*network.handIns, time.Duration(seconds)*time.Second, true))
+		}
+		s.offer(network.handIns*2/3, sampleEvery, false)
+		t.Logf("the capacity is %v hand-ins and %v receipts a second", network.handIns, network.receipts)
+		for i, p := range spans {
+			s.report(steps[i], p)
+		}
+		t.Log(s.timeline())
+		_, _, refuted := s.worstFork(true)
+		_, _, old := s.worstFork(false)
+		last := spans[len(spans)-1].from.at
+		t.Logf("\nrefuted forks: %s\nold forks: %s\nhand-ins were late for %v of the last %v", refuted, old, s.recovery(last), time.Since(last))
+	})
+}
