@@ -9,11 +9,13 @@ import (
 	"keelstone.example/treepollen/internal/rig/report"
 )
 
-type reportFlags struct{ json, brief bool }
+type reportFlags struct{ json, brief, table bool }
 
 func (f *reportFlags) register(cmd *cobra.Command) {
 	cmd.Flags().BoolVar(&f.json, "json", false, "print the report as JSON")
 	cmd.Flags().BoolVar(&f.brief, "brief", false, "list only the slowest forks, and sum up the nodes")
+	cmd.Flags().BoolVar(&f.table, "table", false, "first print where the time went: phases, shares of each role, the last ones and a timeline")
+	cmd.MarkFlagsMutuallyExclusive("json", "table")
 }
 
 func (f *reportFlags) judge(cmd *cobra.Command, dirs ...string) error {
@@ -21,9 +23,12 @@ func (f *reportFlags) judge(cmd *cobra.Command, dirs ...string) error {
 	if err != nil {
 		return err
 	}
-	if f.json {
+	switch {
+	case f.json:
 		err = json.NewEncoder(cmd.OutOrStdout()).Encode(r)
-	} else {
+	case f.table:
+		_, err = fmt.Fprint(cmd.OutOrStdout(), r.Table(), "\n", r.Text(f.brief))
+	default:
 		_, err = fmt.Fprint(cmd.OutOrStdout(), r.Text(f.brief))
 	}
 	if err == nil && !r.Passed {

@@ -36,11 +36,15 @@ func (f *runFlags) runInParts(cmd *cobra.Command, path string, config run.Config
 				"run", "--machines=" + strings.Repeat("driver="+host+",", f.drivers) + host, fmt.Sprint("--index=", index),
 				fmt.Sprint("--start=", start.Unix()), fmt.Sprint("--seed=", config.Plan.Scenario.Seed),
 				fmt.Sprint("--first-port=", f.firstPort), fmt.Sprint("--whole-settle=", f.wholeSettle), "--product=" + config.Product,
-				"--data=" + config.Data, "--out=" + filepath.Join(config.Out, fmt.Sprint(index)), "--", path,
+				"--data=" + config.Data, "--out=" + filepath.Join(config.Out, fmt.Sprint(index)),
 			},
 			// With more threads, a driver spends more on looking for work than on the work.
 			Env: []string{fmt.Sprint("GOMAXPROCS=", max(2, runtime.GOMAXPROCS(0)/2/f.drivers))},
 		}
+		for _, at := range f.profileAt {
+			part.Args = append(part.Args, fmt.Sprint("--profile-at=", at))
+		}
+		part.Args = append(part.Args, "--", path)
 		parts.Go(func() error {
 			if err := runPart(ctx, part, index == f.drivers); err != nil {
 				return fmt.Errorf("part %d of the run: %w", index, err)

@@ -24,6 +24,7 @@ type runFlags struct {
 	index, drivers                      int
 	start                               int64
 	data, out, product, stores, profile string
+	profileAt                           []time.Duration
 	ownCores, wholeSettle               bool
 }
 
@@ -57,6 +58,7 @@ A machine without clients may be stopped, and given the same command again.`,
 	flags.StringVar(&f.product, "product", "", "a treepollen binary to run the nodes with (default: the daemon built into the rig)")
 	flags.StringVar(&f.stores, "stores", "", "folder that keeps the almanac's pages of the scenario's history for later runs; put it on the file system of --data")
 	flags.StringVar(&f.profile, "cpu-profile", "", "file for a CPU profile of this process")
+	flags.DurationSliceVar(&f.profileAt, "profile-at", nil, "moments of the duration from which the nodes numbered 1, 10 and 100 leave 10 s of CPU profile in --out")
 	flags.BoolVar(&f.ownCores, "own-cores", false, "give each target of malicious relays, and the clients, cores that nothing else of the run uses")
 	flags.BoolVar(&f.wholeSettle, "whole-settle", false, "take all of the settling time, even if nothing is left to wait for")
 	cmd.MarkFlagsMutuallyExclusive("stores", "machines", "drivers")
@@ -108,7 +110,7 @@ func (f *runFlags) run(cmd *cobra.Command, path string) error {
 
 func (f *runFlags) configure(cmd *cobra.Command, path string) (config run.Config, err error) {
 	config = run.Config{
-		Machine: f.index, Data: f.data, Out: f.out, Stores: f.stores, OwnCores: f.ownCores, WholeSettle: f.wholeSettle,
+		Machine: f.index, Data: f.data, Out: f.out, Stores: f.stores, OwnCores: f.ownCores, WholeSettle: f.wholeSettle, ProfileAt: f.profileAt,
 		Log: slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil)),
 	}
 	if config.Plan, err = f.plan(cmd, path); err != nil {

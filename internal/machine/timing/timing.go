@@ -19,43 +19,45 @@ const Metric = "treepollen_phase_seconds"
 
 // Histograms has the phases that have happened in this process.
 var Histograms = prometheus.NewHistogramVec(prometheus.HistogramOpts{
-	Name: Metric, Help: "How long each phase of the work took.", Buckets: buckets(),
+	Name: Metric, Help: "How long each phase of the work took.", Buckets: Buckets,
 }, []string{"phase"})
 
 // Phases lists all phases, in the order of a head's way.
 var Phases []*Phase
 
-// The phases.
+// The phases, which docs/metrics.md explains.
 var (
-	HandIn    = newPhase("hand_in", "a hand-in, from its header to its answer")
-	LookUp    = newPhase("look_up", "its look-ups in the almanac")
-	CheckWait = newPhase("check_wait", "its wait for a core to check signatures")
-	Check     = newPhase("check", "those checks")
-	Custody   = newPhase("custody", "its wait for sealed copies")
-	Copies    = newPhase("copies", "its wait for neighbours to confirm public heads")
-	Round     = newPhase("round", "a head's wait for a round")
-	Offer     = newPhase("offer", "from its hand-in to its first offer, with that wait")
-	Trip      = newPhase("trip", "from that offer to its receipt")
-	Source    = newPhase("hop_source", "an offer's stay at its own relay")
-	Carrier   = newPhase("hop_carrier", "its stay at the carrier")
-	Exit      = newPhase("hop_exit", "its stay at the exit")
-	Entry     = newPhase("hop_entry", "its stay at the entry auditor")
-	Home      = newPhase("hop_home", "its stay at the home, until its receipt is signed")
-	Log       = newPhase("log", "one request to a log")
-	Store     = newPhase("store", "a home's wait for the copies of a batch")
-	Evidence  = newPhase("evidence", "from the start of the second in which a fork was first proven, until it is stored here")
-	Send      = newPhase("send", "one write to a peer's socket")
-	Sync      = newPhase("sync", "one sync of the store")
+	HandIn    = newPhase("hand_in", nil)
+	LookUp    = newPhase("look_up", HandIn)
+	CheckWait = newPhase("check_wait", HandIn)
+	Check     = newPhase("check", HandIn)
+	Custody   = newPhase("custody", HandIn)
+	Copies    = newPhase("copies", HandIn)
+	Offer     = newPhase("offer", nil)
+	Round     = newPhase("round", Offer)
+	Trip      = newPhase("trip", nil)
+	Source    = newPhase("hop_source", Trip)
+	Carrier   = newPhase("hop_carrier", Trip)
+	Exit      = newPhase("hop_exit", Trip)
+	Entry     = newPhase("hop_entry", Trip)
+	Home      = newPhase("hop_home", Trip)
+	Log       = newPhase("log", nil)
+	Store     = newPhase("store", nil)
+	Evidence  = newPhase("evidence", nil)
+	Send      = newPhase("send", nil)
+	Sync      = newPhase("sync", nil)
 )
 
 // A Phase is a step of the work that takes time.
 type Phase struct {
-	Name, Meaning string
-	histogram     func() prometheus.Observer
+	Name string
+	// Within is the phase of which this one is a part, if any.
+	Within    *Phase
+	histogram func() prometheus.Observer
 }
 
-func newPhase(name, meaning string) *Phase {
-	p := &Phase{name, meaning, sync.OnceValue(func() prometheus.Observer { return Histograms.WithLabelValues(name) })}
+func newPhase(name string, within *Phase) *Phase {
+	p := &Phase{name, within, sync.OnceValue(func() prometheus.Observer { return Histograms.WithLabelValues(name) })}
 	Phases = append(Phases, p)
 	return p
 }
@@ -75,7 +77,9 @@ func Now() Stamp { return Stamp(time.Now().UnixMilli()) }
 // Age is the time since s.
 func (s Stamp) Age() time.Duration { return time.Duration(int32(Now()-s)) * time.Millisecond }
 
-// buckets go from 10 µs to 700 s, each about half as large again as the last.
+// Buckets has their upper bounds in seconds, from 10 µs to 700 s. Each is about half as large again as the last.
+var Buckets = buckets()
+
 func buckets() (bounds []float64) {
 	for decade := time.Microsecond; decade < time.Minute; decade *= 10 {
 		for _, times := range []time.Duration{10, 15, 20, 30, 50, 70} {

@@ -32,6 +32,10 @@ type Exposure struct {
 	Auditors int `json:"auditors"`
 	Holding  int `json:"holding"`
 	Proving  int `json:"proving"`
+	// Answered is how long the victim's relay took to answer.
+	Answered time.Duration `json:"answered_ns"`
+	HeldBy   Spread        `json:"held_by"`
+	ProvenBy Spread        `json:"proven_by"`
 }
 
 func (e Exposure) String() string {
@@ -90,6 +94,7 @@ func (f *facts) checkForks() (exposures []Exposure, held, proven Verdict) {
 		for _, auditor := range f.auditors {
 			c.follow(fc, auditor)
 		}
+		fc.HeldBy, fc.ProvenBy = c.spreadOf(fc, c.heldAt), c.spreadOf(fc, c.provenAt)
 		exposures = append(exposures, fc.Exposure)
 	}
 	return exposures, c.held, c.proven
@@ -103,7 +108,7 @@ func (c *forkCheck) begin(fork record.Fork) (fc *forkCase, excuse string) {
 		return nil, "the victim's head reached no honest relay"
 	}
 	fc = &forkCase{
-		Exposure: Exposure{Name: fork.Name, Shape: fork.Shape, Age: fork.Age, Relay: first.Relay, Start: first.Sent},
+		Exposure: Exposure{Name: fork.Name, Shape: fork.Shape, Age: fork.Age, Relay: first.Relay, Start: first.Sent, Answered: first.Answered.Sub(first.Sent)},
 		victim:   victim, minSize: uint64(fork.Common) + 1,
 		provable: !fork.Unprovable && victim.log.forks <= maxEvidence,
 		possible: fork.AheadUntil,

@@ -1,15 +1,19 @@
 package fleet
 
 import (
-	"bufio"
 	"context"
+	"fmt"
+	"io"
 	"net/http"
-	"strconv"
-	"strings"
+	"os"
+	"path/filepath"
+	"regexp"
 	"time"
 
 	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/procs"
+	"keelstone.example/treepollen/internal/rig/procstat"
+	"keelstone.example/treepollen/internal/rig/timeline"
 )
 
 // Counters are the costs that the kernel does not count, so they rest on the node's own metrics.
@@ -24,57 +28,94 @@ func (c *Counters) Add(times float64, more Counters) {
 	*c = Counters{c.Frames + times*more.Frames, c.PeerBytes + times*more.PeerBytes, c.Syncs + times*more.Syncs}
 }
 
-var metricsClient = &http.Client{Timeout: 5 * time.Second, Transport: &http.Transport{DisableKeepAlives: true, DisableCompression: true}}
+var privateClient = &http.Client{Transport: &http.Transport{DisableKeepAlives: true, DisableCompression: true}}
 
-// count asks only at both ends of the duration, since each answer costs the node milliseconds.
-// So a node that restarts in between is counted from its last start.
-func (n *node) count(ctx context.Context, from, to time.Time) {
-	if !clock.Sleep(ctx, time.Until(from)) {
-		return
-	}
-	first, before := n.scrape(ctx)
-	if !clock.Sleep(ctx, time.Until(to)) {
-		return
-	}
-	last, after := n.scrape(context.WithoutCancel(ctx))
-	if after == nil || first == last && before == nil {
-		return
-	}
-	if first == last {
-		after.Add(-1, *before)
+// A reading is a process's totals when they were last read. One that started during the duration begins at zero.
+type reading struct {
+	process *procs.Process
+	times   procstat.Times
+	metrics timeline.Metrics
+	// unknown is set while the node has given no metrics from which to count.
+	unknown bool
+}
+
+// follow fills the node's intervals. It loses the part of one that came before a restart.
+func (n *node) follow(ctx context.Context, schedule timeline.Schedule) {
+	intervals, counted := make([]timeline.Interval, schedule.Count), true
+	var last reading
+	for i := range schedule.Ends(ctx) {
+		n.mu.Lock()
+		process := n.process
+		n.mu.Unlock()
+		if process != last.process {
+			last = reading{process: process, unknown: i == timeline.Before}
+		}
+		wasUnknown := last.unknown
+		interval, answered := n.advance(ctx, &last)
+		if i != timeline.Before {
+			intervals[i] = interval
+			counted = counted && !wasUnknown && (answered || i < schedule.Count-1)
+		}
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.usage.Counters = after
+	n.usage.Intervals = intervals
+	if sum := timeline.Sum(intervals).Values; counted && len(sum) > 0 {
+		n.usage.Counters = &Counters{sum["peer_sent_frames_total"], sum["peer_sent_bytes_total"], sum["store_syncs_total"]}
+	}
 }
 
-// scrape returns no counters if the node is down or silent, or its release has none.
-func (n *node) scrape(ctx context.Context) (*procs.Process, *Counters) {
-	n.mu.Lock()
-	process := n.process
-	n.mu.Unlock()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+n.MetricsListen+"/metrics", nil)
-	if err != nil {
-		return process, nil
+// advance returns what the node has done since a reading, and brings that up to date.
+func (n *node) advance(ctx context.Context, last *reading) (since timeline.Interval, answered bool) {
+	if last.process == nil {
+		return since, false
 	}
-	response, err := metricsClient.Do(request)
+	if times, err := procstat.ReadTimes(last.process.Pid()); err == nil {
+		since.Times, last.times = times.Since(last.times), times
+	}
+	var metrics timeline.Metrics
+	err := n.askPrivately(context.WithoutCancel(ctx), "/metrics", 5*time.Second, func(body io.Reader) (err error) {
+		metrics, err = timeline.Parse(body)
+		return err
+	})
 	if err != nil {
-		return process, nil
+		return since, false
+	}
+	if !last.unknown {
+		since.Metrics = metrics.Since(last.metrics)
+	}
+	last.metrics, last.unknown = metrics, false
+	return since, true
+}
+
+func (n *node) askPrivately(ctx context.Context, path string, limit time.Duration, read func(io.Reader) error) error {
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+n.MetricsListen+path, nil)
+	if err != nil {
+		return err
+	}
+	response, err := privateClient.Do(request)
+	if err != nil {
+		return err
 	}
 	defer response.Body.Close()
-	var c Counters
-	missing := map[string]*float64{
-		"treepollen_peer_sent_frames_total": &c.Frames, "treepollen_peer_sent_bytes_total": &c.PeerBytes, "treepollen_store_syncs_total": &c.Syncs,
+	return read(response.Body)
+}
+
+// profiled names a busy, a middling and a quiet relay, and an auditor or two.
+var profiled = regexp.MustCompile(`-10*$`)
+
+// profile saves ten seconds of the node's CPU profile. A node that is down or too busy leaves none.
+func (n *node) profile(ctx context.Context, out string, zero time.Time, at time.Duration) {
+	if !profiled.MatchString(n.Name) || !clock.Sleep(ctx, time.Until(zero.Add(at))) {
+		return
 	}
-	for lines := bufio.NewScanner(response.Body); lines.Scan(); {
-		name, text, _ := strings.Cut(lines.Text(), " ")
-		if value, err := strconv.ParseFloat(text, 64); err == nil && missing[name] != nil {
-			*missing[name] = value
-			delete(missing, name)
+	_ = n.askPrivately(ctx, "/debug/pprof/profile?seconds=10", 30*time.Second, func(body io.Reader) error {
+		data, err := io.ReadAll(body)
+		if err != nil {
+			return err
 		}
-	}
-	if len(missing) > 0 {
-		return process, nil
-	}
-	return process, &c
+		return os.WriteFile(filepath.Join(out, fmt.Sprintf("%s.%v.pprof", n.Name, at)), data, 0o600)
+	})
 }

@@ -19,6 +19,7 @@ import (
 	"keelstone.example/treepollen/internal/rig/past"
 	"keelstone.example/treepollen/internal/rig/plan"
 	"keelstone.example/treepollen/internal/rig/scenario"
+	"keelstone.example/treepollen/internal/rig/timeline"
 )
 
 // retirement is how long a node keeps running after the directory has dropped it.
@@ -36,6 +37,8 @@ type Config struct {
 	Product string        // if set, the treepollen binary, for every node that needs nothing rigged
 	// OwnCores keeps the targets of malicious relays, and this process, from sharing a core.
 	OwnCores bool
+	// ProfileAt has the moments from which a few nodes leave a CPU profile in Out.
+	ProfileAt []time.Duration
 }
 
 // A Fleet is the nodes of one machine.
@@ -102,7 +105,10 @@ func (f *Fleet) Run(ctx context.Context, zero time.Time) {
 	all.Go(func() { f.plot(ctx, zero) })
 	for _, n := range f.nodes {
 		all.Go(func() { n.serveTenure(ctx, zero) })
-		all.Go(func() { n.count(ctx, zero, zero.Add(f.config.Plan.Scenario.Duration.Duration)) })
+		all.Go(func() { n.follow(ctx, timeline.Cut(zero, f.config.Plan.Scenario.Duration.Duration)) })
+		for _, at := range f.config.ProfileAt {
+			all.Go(func() { n.profile(ctx, f.config.Out, zero, at) })
+		}
 		if f.countsMoves(n) && n.Joins == plan.Always {
 			all.Go(func() { n.backUpAt(ctx, zero.Add(f.config.Plan.LastEdition().At-time.Second)) })
 		} else if struckBy(f.config.Plan, n.Node, scenario.OldDisk) {

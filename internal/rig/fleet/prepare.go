@@ -91,7 +91,10 @@ func (n *node) prepare(config Config, proxies []netip.Prefix) error {
 	if n.Large { // As docs/configuration.md advises.
 		n.command.Env = []string{fmt.Sprintf("GOMEMLIMIT=%dMiB", 200*runtime.NumCPU())}
 	}
-	n.usage = Usage{Name: n.Name, Role: string(n.Role), Host: p.Machines[n.Machine].Host, Malicious: n.Malicious != nil}
+	n.usage = Usage{Name: n.Name, Role: string(n.Role), Host: p.Machines[n.Machine].Host, Machine: n.Machine, HasCores: 1, Malicious: n.Malicious != nil}
+	if n.Large {
+		n.usage.HasCores = runtime.NumCPU()
+	}
 	n.random = p.Rand("damage " + n.Name)
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/rig/hostile"
 	"keelstone.example/treepollen/internal/rig/procstat"
+	"keelstone.example/treepollen/internal/rig/timeline"
 )
 
 // Usage is what one node cost between the end of the warm-up and the end of the duration.
@@ -14,6 +15,8 @@ type Usage struct {
 	Name      string `json:"name"`
 	Role      string `json:"role"`
 	Host      string `json:"host"`
+	Machine   int    `json:"machine"`
+	HasCores  int    `json:"has_cores"` // that it may use
 	Malicious bool   `json:"malicious,omitempty"`
 
 	Cores   float64 `json:"cores"`   // mean
@@ -23,8 +26,9 @@ type Usage struct {
 	Sockets int     `json:"sockets"` // peak, up to the end of the run
 	Disk    int64   `json:"disk"`    // bytes at the end of the run
 
-	Counters *Counters     `json:"counters,omitempty"` // nil if the node gave none
-	Timeline [Points]Point `json:"timeline"`
+	Counters  *Counters           `json:"counters,omitempty"` // nil if the node gave none
+	Timeline  [Points]Point       `json:"timeline"`
+	Intervals []timeline.Interval `json:"intervals"`
 
 	Floods hostile.Floods `json:"floods,omitzero"` // up to the end of the run
 

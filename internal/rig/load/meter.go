@@ -44,6 +44,7 @@ type Tally struct {
 type Latencies struct {
 	Counts
 	P50  time.Duration `json:"p50"`
+	P90  time.Duration `json:"p90"`
 	P99  time.Duration `json:"p99"`
 	P999 time.Duration `json:"p999"`
 	Max  time.Duration `json:"max"`
@@ -145,6 +146,6 @@ func Sum(tallies []Tally) (sum Latencies, err error) {
 	quantile := func(percent float64) time.Duration {
 		return time.Duration(merged.ValueAtPercentile(percent)) * time.Microsecond
 	}
-	sum.P50, sum.P99, sum.P999, sum.Max = quantile(50), quantile(99), quantile(99.9), quantile(100)
+	sum.P50, sum.P90, sum.P99, sum.P999, sum.Max = quantile(50), quantile(90), quantile(99), quantile(99.9), quantile(100)
 	return sum, nil
 }

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"keelstone.example/treepollen/internal/rig/fleet"
 	"keelstone.example/treepollen/internal/rig/load"
 )
 
@@ -76,11 +75,7 @@ func (r *Report) writeLateness(w io.Writer, brief bool) {
 	}
 	writeTable(w, "relay\thost\toffered\tlate\tin seconds\tunanswered\tretried\tp50\tp99\tCPU %", func(row rowWriter) {
 		for _, h := range late {
-			var node fleet.Usage
-			if i := slices.IndexFunc(r.Nodes, func(u fleet.Usage) bool { return u.Name == h.Relay }); i >= 0 {
-				node = r.Nodes[i]
-			}
-			seconds := slices.Sorted(maps.Keys(h.LateAt))
+			node, seconds := r.node(h.Relay), slices.Sorted(maps.Keys(h.LateAt))
 			row("%s\t%s\t%d\t%d\t%s\t%d\t%d\t%v\t%v\t%.1f", h.Relay, node.Host, h.Offered, h.late(),
 				fmt.Sprintf("%d of %d-%d", len(seconds), seconds[0], seconds[len(seconds)-1]),
 				h.Unanswered, h.Retried, h.P50.Round(time.Millisecond), h.P99.Round(time.Millisecond), 100*node.Cores)

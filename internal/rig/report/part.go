@@ -14,6 +14,7 @@ import (
 	"keelstone.example/treepollen/internal/rig/load"
 	"keelstone.example/treepollen/internal/rig/plan"
 	"keelstone.example/treepollen/internal/rig/scenario"
+	"keelstone.example/treepollen/internal/rig/timeline"
 )
 
 const (
@@ -39,6 +40,9 @@ type Part struct {
 	Census      *fleet.Census       `json:"census,omitempty"`
 	Signatures  *fleet.Signatures   `json:"signatures,omitempty"`
 	Spent       Spent               `json:"spent"`
+	Limits      Limits              `json:"limits"`
+	Hosts       []timeline.Machine  `json:"hosts"`
+	Rig         []timeline.Process  `json:"rig"`
 	Tallies     []load.Tally        `json:"tallies"`
 	Seconds     []load.Second       `json:"seconds"`
 	Forgers     map[string][]string `json:"forgers"` // whom each node's status named at the end
@@ -49,7 +53,7 @@ type Part struct {
 func NewPart(p *plan.Plan, machine int) Part {
 	part := Part{
 		Version: partVersion, Scenario: p.Scenario, Machines: len(p.Machines), Drivers: p.Drivers, Forks: len(p.Forks),
-		FollowOneIn: p.FollowOneIn(), Machine: machine, Forgers: map[string][]string{},
+		FollowOneIn: p.FollowOneIn(), Machine: machine, Forgers: map[string][]string{}, Limits: Limits{Round: roundOf(p)},
 	}
 	for _, n := range p.Nodes {
 		if n.Malicious != nil {

@@ -14,6 +14,7 @@ import (
 	"keelstone.example/treepollen/internal/rig/load"
 	"keelstone.example/treepollen/internal/rig/plan"
 	"keelstone.example/treepollen/internal/rig/record"
+	"keelstone.example/treepollen/internal/rig/timeline"
 )
 
 // A Report is the outcome of a run. Durations in its JSON are nanoseconds.
@@ -23,21 +24,27 @@ type Report struct {
 	Duration time.Duration `json:"duration"`
 	Passed   bool          `json:"passed"`
 
-	Check       *check.Report     `json:"check"`
-	HandIns     load.Latencies    `json:"hand_ins"`
-	Targeted    load.Latencies    `json:"targeted,omitzero"` // the hand-ins at relays under attack
-	Cost        Cost              `json:"cost"`
-	ByRelay     []RelayHandIns    `json:"by_relay"`
-	BySecond    []load.Second     `json:"by_second"`
-	Fates       load.Fates        `json:"fates"`
-	FollowOneIn uint32            `json:"follow_one_in"`
-	Nodes       []fleet.Usage     `json:"nodes"`
-	Signatures  *fleet.Signatures `json:"signatures,omitempty"`
-	Census      *fleet.Census     `json:"census,omitempty"`
+	Check       *check.Report      `json:"check"`
+	HandIns     load.Latencies     `json:"hand_ins"`
+	Targeted    load.Latencies     `json:"targeted,omitzero"` // the hand-ins at relays under attack
+	Cost        Cost               `json:"cost"`
+	ByRelay     []RelayHandIns     `json:"by_relay"`
+	BySecond    []load.Second      `json:"by_second"`
+	Fates       load.Fates         `json:"fates"`
+	FollowOneIn uint32             `json:"follow_one_in"`
+	Nodes       []fleet.Usage      `json:"nodes"`
+	Limits      Limits             `json:"limits"`
+	Machines    []timeline.Machine `json:"machines"`
+	Rig         []timeline.Process `json:"rig"`
+	Signatures  *fleet.Signatures  `json:"signatures,omitempty"`
+	Census      *fleet.Census      `json:"census,omitempty"`
 	// Missed lists the expectations that were not met, and anything else that went wrong.
 	Missed []string `json:"missed"`
 	// Unfinished lists the machines without clients that did not see the run out.
 	Unfinished []int `json:"unfinished,omitempty"`
+
+	schedule timeline.Schedule
+	faults   []record.Fault
 }
 
 // Judge reports on the run whose folders are dirs, or lie below them.
@@ -64,6 +71,8 @@ func Judge(dirs ...string) (*Report, error) {
 	}
 	r.Cost, r.Census, r.Signatures = costOf(whole, r.HandIns.Acknowledged), whole.Census, whole.Signatures
 	r.BySecond, r.Fates, r.FollowOneIn = whole.Seconds, whole.Fates, whole.FollowOneIn
+	r.Limits, r.Machines, r.Rig = whole.Limits, whole.Hosts, whole.Rig
+	r.schedule, r.faults = timeline.Cut(whole.Until.Add(-r.Duration), r.Duration), spans(facts)
 	targeted := slices.DeleteFunc(whole.Tallies, func(t load.Tally) bool { return !slices.Contains(whole.Targets, t.Relay) })
 	if r.Targeted, err = load.Sum(targeted); err != nil {
 		return nil, err
@@ -118,6 +127,8 @@ func merge(parts map[int]Part) (whole Part, err error) {
 			return whole, fmt.Errorf("machines %d and %d are from different runs", whole.Machine, machine)
 		}
 		whole.Usage = append(whole.Usage, part.Usage...)
+		whole.Hosts, whole.Rig = append(whole.Hosts, part.Hosts...), append(whole.Rig, part.Rig...)
+		whole.Limits.RoundTrip = max(whole.Limits.RoundTrip, part.Limits.RoundTrip)
 		whole.Tallies = append(whole.Tallies, part.Tallies...)
 		whole.Seconds = load.AddSeconds(whole.Seconds, part.Seconds)
 		whole.Fates.Add(part.Fates)

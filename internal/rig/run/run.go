@@ -23,6 +23,7 @@ import (
 	"keelstone.example/treepollen/internal/rig/record"
 	"keelstone.example/treepollen/internal/rig/report"
 	"keelstone.example/treepollen/internal/rig/simlog"
+	"keelstone.example/treepollen/internal/rig/timeline"
 )
 
 const readyLimit = 2 * time.Minute
@@ -47,7 +48,9 @@ type Config struct {
 	WholeSettle bool
 	Log         *slog.Logger
 
-	OwnCores bool // see fleet.Config
+	// See fleet.Config for these.
+	OwnCores  bool
+	ProfileAt []time.Duration
 }
 
 type machine struct {
@@ -97,7 +100,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	m.declare()
 	m.fleet, err = fleet.Start(fleet.Config{
 		Plan: m.Plan, Machine: m.Machine, Data: m.Data, Almanac: almanac, Out: m.Out,
-		Epoch: m.past.Epoch, Rig: m.Rig, Product: m.Product, OwnCores: m.OwnCores,
+		Epoch: m.past.Epoch, Rig: m.Rig, Product: m.Product, OwnCores: m.OwnCores, ProfileAt: m.ProfileAt,
 	})
 	if err != nil {
 		return err
@@ -177,11 +180,21 @@ func (m *machine) play(ctx context.Context) error {
 	m.clients = load.New(load.Config{Plan: m.Plan, Machine: m.Machine, Logs: m.logs, Records: m.records, Zero: m.zero, Acknowledged: m.acknowledged})
 	defer m.clients.Close()
 	var spent report.Spent
-	defer func() { m.part.Spent = spent }()
+	var host timeline.Machine
+	var rig []timeline.Process
+	var roundTrip time.Duration
+	defer func() {
+		m.part.Spent, m.part.Hosts, m.part.Rig, m.part.Limits.RoundTrip = spent, []timeline.Machine{host}, rig, roundTrip
+	}()
 	stage := newCrew(ctx)
 	defer stage.stop()
 	stage.start(func(ctx context.Context) { spent = m.countSpent(ctx) })
 	stage.start(func(ctx context.Context) { m.fleet.Run(ctx, m.zero) })
+	schedule, name := timeline.Cut(m.zero, m.Plan.Scenario.Duration.Duration), m.Plan.Machines[m.Machine].Host
+	stage.start(func(ctx context.Context) { host = schedule.WatchMachine(ctx, m.Machine, name) })
+	if m.isDriver() {
+		stage.start(func(ctx context.Context) { rig = append(rig, schedule.WatchSelf(ctx, "drivers", name)) })
+	}
 	stage.start(m.keepPulse)
 	stage.start(m.probeSuspects)
 	m.startForks(stage)
@@ -190,6 +203,7 @@ func (m *machine) play(ctx context.Context) error {
 		m.startFaultRecords(stage)
 		stage.start(m.issueDirectories)
 		stage.start(m.makeRollCalls)
+		stage.start(func(ctx context.Context) { roundTrip = m.longestRoundTrip(ctx) })
 	}
 	work := m.settle
 	if m.isDriver() {
