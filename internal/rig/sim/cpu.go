@@ -14,6 +14,7 @@ import (
 	"keelstone.example/treepollen/internal/machine/host"
 	"keelstone.example/treepollen/internal/machine/host/hosttest"
 	"keelstone.example/treepollen/internal/machine/kv"
+	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/shared/directory"
 )
 
@@ -96,6 +97,13 @@ func (c *CPU) SetSlowdown(times float64) {
 	c.slowdown = times
 }
 
+// Slowdown is 1 at least.
+func (c *CPU) Slowdown() float64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return max(c.slowdown, 1)
+}
+
 // Busy is the time of all the work that the core has been given.
 func (c *CPU) Busy() time.Duration {
 	c.mu.Lock()
@@ -117,6 +125,12 @@ func (c *CPU) queue(item Item, units int) (takes, waits time.Duration) {
 func (c *CPU) do(item Item, units int) {
 	takes, waits := c.queue(item, units)
 	time.Sleep(waits + takes)
+}
+
+// doQuickly is do for a sign of life, which waits only as long as it would for a real core.
+func (c *CPU) doQuickly(item Item, units int) {
+	takes, waits := c.queue(item, units)
+	time.Sleep(takes + time.Duration(float64(waits)/c.Slowdown()))
 }
 
 // doPaced is do for a loop with a clock.Pacer, which keeps the core for a quarter of its last wait.
@@ -143,7 +157,13 @@ func (n *Network) UseCPUs(slowdown float64) CPUs {
 	for _, name := range append(n.Names(directory.Relay), n.Names(directory.Auditor)...) {
 		all[name] = &CPU{slowdown: slowdown, bill: Bill{}, slices: map[Item]time.Duration{}}
 	}
-	n.Net.Work = func(node, method string, size int) { all[node].do(Item{Frame, method}, size) }
+	n.Net.Work = func(node, method string, size int) {
+		if peer.IsQuick(method) {
+			all[node].doQuickly(Item{Frame, method}, size)
+		} else {
+			all[node].do(Item{Frame, method}, size)
+		}
+	}
 	n.Prepare = func(env *host.Env) {
 		cpu := all[env.Self]
 		env.Cores, env.Processor = 1, func(host.Work) { cpu.doPaced(Item{Kind: RoadStep}) }

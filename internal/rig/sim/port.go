@@ -49,7 +49,7 @@ type pool struct {
 func (n *Network) Listen(name string, cpu *CPU) *Port {
 	p := &Port{cpu: cpu, arrived: make(chan *conn, 4*proxyConnections), closed: make(chan struct{}), pools: map[string]pool{}}
 	for _, route := range []string{api.PollinatePath, api.CollectPath} {
-		p.pools[route] = pool{semaphore.NewWeighted(proxyConnections), semaphore.NewWeighted(int64(proxyConnections / max(cpu.slowdown, 1)))}
+		p.pools[route] = pool{semaphore.NewWeighted(proxyConnections), semaphore.NewWeighted(int64(proxyConnections / cpu.Slowdown()))}
 	}
 	p.close = sync.OnceFunc(func() { close(p.closed) })
 	node := n.Node(name)

@@ -9,8 +9,10 @@ import (
 )
 
 // A capacity is the most that a network sustains each second, with all hand-ins timely and a
-// backlog under 2.5 s of work. TestSurgeByHand finds it.
+// backlog under shortBacklog of work. TestSurgeByHand finds it.
 type capacity struct{ handIns, receipts float64 }
+
+const shortBacklog = 2500 * time.Millisecond
 
 // A rated network has a known capacity.
 type rated struct {
@@ -22,9 +24,13 @@ var (
 	// Its auditors are the limit.
 	wholeNetwork = rated{surgeNetwork{relayCount: 8, auditorCount: 5, busiestRelay: 30, otherRelays: 30, eachAuditor: 35}, capacity{55, 160}}
 	// Its relays are the limit.
-	slowRelays = rated{surgeNetwork{relayCount: 8, auditorCount: 5, busiestRelay: 50, otherRelays: 50, eachAuditor: 15}, capacity{55, 155}}
-	oneRelay   = rated{surgeNetwork{relayCount: 8, auditorCount: 5, busiestRelay: 40, otherRelays: 10, eachAuditor: 10, oneRelay: true}, capacity{45, 130}}
+	slowRelays  = rated{surgeNetwork{relayCount: 8, auditorCount: 5, busiestRelay: 50, otherRelays: 50, eachAuditor: 15}, capacity{55, 155}}
+	oneRelay    = rated{surgeNetwork{relayCount: 8, auditorCount: 5, busiestRelay: 40, otherRelays: 10, eachAuditor: 10, oneRelay: true}, capacity{45, 130}}
+	matureRelay = rated{surgeNetwork{relayCount: 8, auditorCount: 5, busiestRelay: 60, otherRelays: 10, eachAuditor: 10, oneRelay: true, mature: true}, capacity{60, 0}}
 )
+
+// slowLogQuota gives each auditor one request a second. For a real core's hand-ins, that is a log that allows 150.
+const slowLogQuota = 5
 
 func (r rated) withLogs(quota int, delay time.Duration) rated {
 	r.logQuota, r.logDelay = quota, delay
@@ -33,7 +39,7 @@ func (r rated) withLogs(quota int, delay time.Duration) rated {
 
 var (
 	surgeSteps = flag.String("surge", "", "the steps of TestSurgeByHand, as in 2x60,0.67x60: times the capacity, and seconds; 1x30/2 has half of each core")
-	surgeOn    = flag.String("surge-on", "network", "its network: network, slow-relays, one-relay, limited-logs or late-logs")
+	surgeOn    = flag.String("surge-on", "network", "its network: network, slow-relays, one-relay, mature-relay, limited-logs or late-logs")
 )
 
 // TestSurgeByHand prints what a network does under the loads that the flags name.
@@ -42,8 +48,8 @@ func TestSurgeByHand(t *testing.T) {
 		t.Skip("set -surge to run this")
 	}
 	network, known := map[string]rated{
-		"network": wholeNetwork, "slow-relays": slowRelays, "one-relay": oneRelay,
-		"limited-logs": wholeNetwork.withLogs(10, 0), "late-logs": wholeNetwork.withLogs(0, 2*time.Second),
+		"network": wholeNetwork, "slow-relays": slowRelays, "one-relay": oneRelay, "mature-relay": matureRelay,
+		"limited-logs": wholeNetwork.withLogs(slowLogQuota, 0), "late-logs": wholeNetwork.withLogs(0, 2*time.Second),
 	}[*surgeOn]
 	if !known {
 		t.Fatalf("-surge-on names no network: %q", *surgeOn)

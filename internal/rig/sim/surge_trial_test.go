@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -31,10 +32,14 @@ type surgeNetwork struct {
 	busiestRelay, otherRelays, eachAuditor float64
 	oneRelay                               bool // has all the clients
 	logQuota                               int  // requests a second to one log, for all auditors together
+	mature                                 bool
 	logDelay                               time.Duration
 }
 
 const surgeLogs = 4
+
+// matureHistory is how old the heads of a mature network's clients are at most. Months would take minutes to bind.
+const matureHistory = 2 * time.Hour
 
 // A surge is one run of such a network, with victims of forks among its clients.
 type surge struct {
@@ -43,8 +48,11 @@ type surge struct {
 	cpus    sim.CPUs
 	clients *sim.Clients
 	sims    []*simlog.Log
+	notes   sync.Map
 	began   time.Time
 	samples []sample
+	// pastTheAlmanac makes a mature network cold: clients then bring no head that a page has.
+	pastTheAlmanac atomic.Bool
 
 	mu      sync.Mutex
 	victims []*victim
@@ -83,6 +91,9 @@ func newSurge(t *testing.T, n surgeNetwork) *surge {
 		s.sims, logs = append(s.sims, log), append(logs, sim.Log{Log: log, HeadsPerHour: l.HeadsPerHour})
 	}
 	s.world = newWorld(t, n.relayCount, n.auditorCount, directory.Timing{}, logs...)
+	if n.mature {
+		s.Mature(matureHistory, s.sims)
+	}
 	s.cpus = s.UseCPUs(0)
 	s.slowDown(1)
 	charge := s.Prepare
@@ -130,7 +141,24 @@ func (s *surge) slowDown(times float64) {
 }
 
 func (s *surge) drawHead(random *rand.Rand) []byte {
-	return s.sims[sim.Zipf(random, len(s.sims))].HeadAt(time.Now().Add(-scenario.AgeAt(scenario.Youngest, random.Float64()))).Note
+	log, age := s.sims[sim.Zipf(random, len(s.sims))], scenario.AgeAt(scenario.Youngest, random.Float64())
+	switch {
+	case s.pastTheAlmanac.Load() && age > time.Since(s.began):
+		age += 2 * matureHistory
+	case s.mature && age > matureHistory:
+		age = time.Duration(random.Int64N(int64(matureHistory)))
+	}
+	type signing struct {
+		log  *simlog.Log
+		size int64
+	}
+	at := time.Now().Add(-age)
+	key := signing{log, log.SizeAt(at)}
+	note, known := s.notes.Load(key)
+	if !known {
+		note, _ = s.notes.LoadOrStore(key, log.HeadAt(at).Note)
+	}
+	return note.([]byte)
 }
 
 // offer runs the load for a multiple of sampleEvery, and returns the samples from its start to its end.
@@ -204,7 +232,7 @@ func (s *surge) worstFork(refuted bool) (worst time.Duration, notOut int, text s
 	return worst, notOut, fmt.Sprintf("%d of %d not out; median %v; the worst took %v, %s", notOut, len(waits), waits[len(waits)/2], worst, text)
 }
 
-func (s *surge) sample() {
+func (s *surge) sample() sample {
 	now := sample{at: time.Now(), bills: map[string]sim.Bill{}, busy: map[string]time.Duration{}}
 	sums := map[string]*float64{
 		"treepollen_mix_receipts_total": &now.receipts, "treepollen_road_offers_total": &now.offers,
@@ -224,6 +252,7 @@ func (s *surge) sample() {
 		now.unresolved += log.Unresolved
 	}
 	s.samples = append(s.samples, now)
+	return now
 }
 
 // A span is the time between two samples.
@@ -290,10 +319,19 @@ func (p span) spending(names ...string) string {
 // report says what a span cost. Its CPU time is a real core's.
 func (s *surge) report(name string, p span) {
 	t, bill := s.tally(p), p.bill(s.all...)
-	each := func(kind string) float64 { return float64(bill.Of(kind).Count) / float64(max(t.Acknowledged, 1)) }
-	s.t.Logf("%s: %.0f timely acknowledgements and %.0f receipts a second. For each acknowledged hand-in: %v, %.1f frames, %.1f checks, %.1f syncs"+
+	each := countsOf(bill, t.Acknowledged)
+	s.t.Logf("%s: %.0f timely acknowledgements and %.0f receipts a second. For each acknowledged hand-in: %v, %.2f frames, %.2f checks, %.2f syncs"+
 		"\n  busiest relay: %s\n  other relays: %s\n  auditors: %s",
 		name, p.perSecond(float64(t.Timely)), p.receipts(), (bill.Of("").Time / time.Duration(max(t.Acknowledged, 1))).Round(10*time.Microsecond),
-		each(sim.Frame)/2, each(sim.Check), each(sim.Sync),
+		each.frames, each.checks, each.syncs,
 		p.spending(s.relays[0]), p.spending(s.relays[1:]...), p.spending(s.auditors...))
+}
+
+// counts are those of all nodes for one hand-in.
+type counts struct{ frames, syncs, checks float64 }
+
+func countsOf(bill sim.Bill, handIns int) counts {
+	const endsOfAFrame = 2
+	each := func(kind string) float64 { return float64(bill.Of(kind).Count) / float64(max(handIns, 1)) }
+	return counts{each(sim.Frame) / endsOfAFrame, each(sim.Sync), each(sim.Check)}
 }

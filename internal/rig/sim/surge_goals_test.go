@@ -1,0 +1,178 @@
+package sim_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"keelstone.example/treepollen/internal/machine/knownbug"
+)
+
+// A goal is one thing that must hold during an overload, or after it.
+type goal string
+
+const (
+	keepsAcknowledging goal = "timely acknowledgements at 90% of the capacity"
+	keepsReceipting    goal = "receipts at 90% of the capacity"
+	recovers           goal = "all hand-ins timely again within 10 s"
+	drains             goal = "a backlog that drains at the spare capacity"
+	refutedForksOut    goal = "refuted forks at every auditor in 5 s"
+	oldForksOut        goal = "old forks at every auditor in time"
+)
+
+// A hardTime lies between two times at two thirds of the capacity.
+type hardTime struct {
+	rated
+	times  float64
+	length time.Duration
+	// halved is the capacity with half of each core, if the hard time takes the other half.
+	halved capacity
+	// missed has the goals that K48 excuses.
+	missed []goal
+}
+
+// A verdict holds a surge to its goals.
+type verdict struct {
+	*surge
+	missed []goal
+}
+
+func (v verdict) want(g goal, met bool, figures string) {
+	v.t.Helper()
+	symptom := fmt.Errorf("want %s, got %s", g, figures)
+	switch {
+	case met:
+		v.t.Logf("%s: %s", g, figures)
+	case slices.Contains(v.missed, g):
+		knownbug.Allow(v.t, "K48", symptom)
+	default:
+		v.t.Error(symptom)
+	}
+}
+
+func (v verdict) wantShare(g goal, got, capacity float64) {
+	v.t.Helper()
+	v.want(g, got >= 0.9*capacity, fmt.Sprintf("%.0f a second, %.0f%%", got, 100*got/capacity))
+}
+
+func (v verdict) wantForks(g goal, refuted bool, limit time.Duration) {
+	v.t.Helper()
+	worst, notOut, figures := v.worstFork(refuted)
+	v.want(g, worst <= limit && notOut == 0, figures)
+}
+
+// awaitForks goes on with the load until all forks are out, or one has passed its limit.
+func (s *surge) awaitForks(perSecond float64, limit time.Duration) {
+	for {
+		if worst, notOut, _ := s.worstFork(false); notOut == 0 || worst > limit {
+			return
+		}
+		s.offer(perSecond, sampleEvery, false)
+	}
+}
+
+func (h hardTime) play(t *testing.T) {
+	const settling, watched = 10 * time.Second, 20 * time.Second
+	s, easy, owed := newSurge(t, h.surgeNetwork), h.handIns*2/3, h.capacity
+	v := verdict{s, h.missed}
+	if calm := s.tally(s.offer(easy, sampleEvery, false)); calm.Retries+calm.Unanswered > 0 {
+		t.Fatalf("the network does not carry two thirds of its capacity: %+v", calm)
+	}
+	if h.halved.handIns > 0 {
+		owed = h.halved
+		s.slowDown(2)
+	}
+	hard := s.offer(h.times*h.handIns, h.length, true)
+	s.slowDown(1)
+	s.offer(easy, settling, true)
+	after := s.offer(easy, watched, false)
+	late := s.recovery(hard.to.at)
+	if h.times <= 2 {
+		s.awaitForks(easy, 10*time.Minute)
+		v.wantForks(oldForksOut, false, 10*time.Minute)
+	}
+	s.report("the hard time", hard)
+	t.Log(s.timeline())
+	v.wantShare(keepsAcknowledging, hard.perSecond(float64(s.tally(hard).Timely)), owed.handIns)
+	if !h.mature {
+		v.wantShare(keepsReceipting, hard.receipts(), owed.receipts)
+		left := after.to.backlog + after.to.spare
+		v.want(drains, left <= shortBacklog.Seconds()*h.receipts || after.receipts() >= 0.9*h.receipts,
+			fmt.Sprintf("%.0f receipts a second, and %.0f heads left", after.receipts(), left))
+	}
+	v.want(recovers, late <= settling, fmt.Sprintf("late ones for %v", late))
+	v.wantForks(refutedForksOut, true, 5*time.Second)
+}
+
+var allGoals = []goal{keepsAcknowledging, keepsReceipting, recovers, drains, refutedForksOut, oldForksOut}
+
+func TestANetworkWorksOnAtTwiceItsCapacity(t *testing.T) {
+	needLong(t)
+	simulate(t, hardTime{rated: wholeNetwork, times: 2, length: 2 * time.Minute, missed: allGoals}.play)
+}
+
+func TestANetworkWorksOnAtFourTimesItsCapacity(t *testing.T) {
+	needLong(t)
+	simulate(t, hardTime{rated: wholeNetwork, times: 4, length: 2 * time.Minute, missed: allGoals}.play)
+}
+
+func TestANetworkWorksOnAtTenTimesItsCapacity(t *testing.T) {
+	needLong(t)
+	simulate(t, hardTime{rated: wholeNetwork, times: 10, length: 2 * time.Minute, missed: allGoals}.play)
+}
+
+func TestSlowRelaysWorkOnAtTwiceTheirCapacity(t *testing.T) {
+	needLong(t)
+	simulate(t, hardTime{rated: slowRelays, times: 2, length: 2 * time.Minute, missed: allGoals}.play)
+}
+
+func TestOneRelayWorksOnAtFourTimesItsCapacity(t *testing.T) {
+	needLong(t)
+	simulate(t, hardTime{rated: oneRelay, times: 4, length: 2 * time.Minute, missed: allGoals}.play)
+}
+
+func TestAMatureRelayWorksOnAtTenTimesItsCapacity(t *testing.T) {
+	needLong(t)
+	simulate(t, hardTime{rated: matureRelay, times: 10, length: 2 * time.Minute, missed: allGoals}.play)
+}
+
+func TestANetworkWorksOnWithHalfOfEachCore(t *testing.T) {
+	needLong(t)
+	simulate(t, hardTime{rated: wholeNetwork, times: 1, length: 30 * time.Second, halved: capacity{20, 60}, missed: allGoals}.play)
+}
+
+func TestAColdStartWithSlowLogsHoldsEveryForkInTwoMinutes(t *testing.T) {
+	needLong(t)
+	t.Parallel()
+	for name, network := range map[string]rated{"limited": wholeNetwork.withLogs(slowLogQuota, 0), "late": wholeNetwork.withLogs(0, 2*time.Second)} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(t *testing.T) {
+				s, easy := newSurge(t, network.surgeNetwork), network.handIns*2/3
+				s.report("the first minute", s.offer(easy, time.Minute, true))
+				s.awaitForks(easy, 2*time.Minute)
+				t.Log(s.timeline())
+				v := verdict{s, allGoals}
+				v.wantForks(oldForksOut, false, 2*time.Minute)
+				v.wantForks(refutedForksOut, true, 5*time.Second)
+			})
+		})
+	}
+}
+
+// The long tests mean nothing if simulated work is free.
+func TestSimulatedCoresCarryACalmLoadAndNotMore(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		s := newSurge(t, oneRelay.surgeNetwork)
+		s.clients.Offer(oneRelay.handIns/3, 3*time.Second)
+		burst := time.Now()
+		s.clients.Offer(oneRelay.handIns*10, time.Second)
+		time.Sleep(5 * time.Second)
+		if calm := s.clients.Between(s.began, burst.Add(-time.Second)); calm.Offered == 0 || calm.Timely < calm.Offered {
+			t.Errorf("in calm: %+v", calm)
+		}
+		if all := s.clients.Between(burst, time.Now()); all.Timely > all.Offered*3/4 || all.Tries <= all.Offered {
+			t.Errorf("at ten times the capacity: %+v", all)
+		}
+	})
+}
