@@ -23,13 +23,14 @@ const (
 	Patience     = 5 * time.Second
 	fallbacks    = 3
 	firstBackoff = 250 * time.Millisecond
-	giveUpAfter  = 30 * time.Second
+	// GiveUpAfter is how long it tries.
+	GiveUpAfter = 30 * time.Second
 )
 
 // Timely is how soon after it was due a hand-in must be acknowledged.
 const Timely = 2 * time.Second
 
-// A Tally counts the hand-ins that were due in some time, and the tries that were made in it.
+// A Tally counts what happened in some time. A timely hand-in counts when it was due.
 type Tally struct {
 	Offered, Timely, Acknowledged int
 	Tries, Retries, Unanswered    int
@@ -112,7 +113,7 @@ func (c *Clients) handIn(random *rand.Rand) {
 	for i := range heads {
 		heads[i] = c.Head(random)
 	}
-	ctx, stop := context.WithTimeout(c.network.t.Context(), giveUpAfter)
+	ctx, stop := context.WithTimeout(c.network.t.Context(), GiveUpAfter)
 	defer stop()
 	first := c.Ports[Zipf(random, len(c.Ports))]
 	heads = c.try(first, client, heads)
@@ -130,7 +131,8 @@ func (c *Clients) handIn(random *rand.Rand) {
 			return
 		}
 	}
-	if c.count(due, Tally{Acknowledged: 1}); time.Since(due) <= Timely {
+	c.count(time.Now(), Tally{Acknowledged: 1})
+	if time.Since(due) <= Timely {
 		c.count(due, Tally{Timely: 1})
 	}
 }

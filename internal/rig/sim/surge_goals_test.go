@@ -7,15 +7,18 @@ import (
 	"time"
 
 	"keelstone.example/treepollen/internal/machine/knownbug"
+	"keelstone.example/treepollen/internal/rig/sim"
 )
 
 // A goal is one thing that must hold during an overload, or after it.
 type goal string
 
 const (
-	keepsAcknowledging goal = "timely acknowledgements at 90% of the capacity"
+	keepsAcknowledging goal = "acknowledgements at 90% of the capacity"
+	keepsTimely        goal = "timely acknowledgements at 90% of the capacity"
 	keepsReceipting    goal = "receipts at 90% of the capacity"
-	recovers           goal = "all hand-ins timely again within 10 s"
+	recovers           goal = "all hand-ins timely again within 10 s of the last retries"
+	recoversAtOnce     goal = "all hand-ins timely again within 10 s"
 	drains             goal = "a backlog that drains at the spare capacity"
 	refutedForksOut    goal = "refuted forks at every auditor in 5 s"
 	oldForksOut        goal = "old forks at every auditor in time"
@@ -73,7 +76,7 @@ func (s *surge) awaitForks(perSecond float64, limit time.Duration) {
 }
 
 func (h hardTime) play(t *testing.T) {
-	const settling, watched = 10 * time.Second, 20 * time.Second
+	const settling = 10 * time.Second
 	s, easy, owed := newSurge(t, h.surgeNetwork), h.handIns*2/3, h.capacity
 	v := verdict{s, h.missed}
 	if calm := s.tally(s.offer(easy, sampleEvery, false)); calm.Retries+calm.Unanswered > 0 {
@@ -86,7 +89,7 @@ func (h hardTime) play(t *testing.T) {
 	hard := s.offer(h.times*h.handIns, h.length, true)
 	s.slowDown(1)
 	s.offer(easy, settling, true)
-	after := s.offer(easy, watched, false)
+	after := s.offer(easy, sim.GiveUpAfter+sampleEvery, false)
 	late := s.recovery(hard.to.at)
 	if h.times <= 2 {
 		s.awaitForks(easy, 10*time.Minute)
@@ -94,18 +97,20 @@ func (h hardTime) play(t *testing.T) {
 	}
 	s.report("the hard time", hard)
 	t.Log(s.timeline())
-	v.wantShare(keepsAcknowledging, hard.perSecond(float64(s.tally(hard).Timely)), owed.handIns)
+	v.wantShare(keepsAcknowledging, hard.perSecond(float64(s.tally(hard).Acknowledged)), owed.handIns)
+	v.wantShare(keepsTimely, hard.perSecond(float64(s.tally(hard).Timely)), owed.handIns)
 	if !h.mature {
 		v.wantShare(keepsReceipting, hard.receipts(), owed.receipts)
 		left := after.to.backlog + after.to.spare
 		v.want(drains, left <= shortBacklog.Seconds()*h.receipts || after.receipts() >= 0.9*h.receipts,
 			fmt.Sprintf("%.0f receipts a second, and %.0f heads left", after.receipts(), left))
 	}
-	v.want(recovers, late <= settling, fmt.Sprintf("late ones for %v", late))
+	v.want(recovers, late <= sim.GiveUpAfter+settling, fmt.Sprintf("late ones for %v", late))
+	v.want(recoversAtOnce, late <= settling, fmt.Sprintf("late ones for %v", late))
 	v.wantForks(refutedForksOut, true, 5*time.Second)
 }
 
-var allGoals = []goal{keepsAcknowledging, keepsReceipting, recovers, drains, refutedForksOut, oldForksOut}
+var allGoals = []goal{keepsAcknowledging, keepsTimely, keepsReceipting, recovers, recoversAtOnce, drains, refutedForksOut, oldForksOut}
 
 func TestANetworkWorksOnAtTwiceItsCapacity(t *testing.T) {
 	needLong(t)
