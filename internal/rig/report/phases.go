@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -45,7 +46,7 @@ func rank[T cmp.Ordered](values []T, q float64) (value T) {
 	if len(values) == 0 {
 		return value
 	}
-	return slices.Sorted(slices.Values(values))[int(q*float64(len(values)-1)+0.5)]
+	return slices.Sorted(slices.Values(values))[int(math.Ceil(q*float64(len(values))))-1]
 }
 
 // tail is three cells: the half, the 90% and the last.
