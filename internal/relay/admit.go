@@ -3,15 +3,13 @@ package relay
 import (
 	"context"
 	"slices"
-	"time"
 
 	"keelstone.example/treepollen/head"
-	"keelstone.example/treepollen/internal/machine/timing"
 	"keelstone.example/treepollen/internal/machine/visitor"
 	"keelstone.example/treepollen/internal/relay/intake"
 	"keelstone.example/treepollen/internal/shared/api"
 	"keelstone.example/treepollen/internal/shared/entry"
-	"keelstone.example/treepollen/internal/shared/feed"
+	"keelstone.example/treepollen/internal/shared/heartbeat"
 )
 
 // A climber is a head of a hand-in that goes up.
@@ -22,21 +20,20 @@ type climber struct {
 	stay *stay
 }
 
-// admit carries out the course of each head. None is durable but on the word of relays that were asked after it came.
+// admit carries out the course of each head. A public head is durable on the word of this relay's neighbours, and any other once it is sealed.
 func (r *Relay) admit(ctx context.Context, in intake.HandIn) (results []api.Result, ticketID string) {
 	if in.Client.IsValid() { // A canary makes no relay busy.
-		r.public.Feed.NoteHandIn()
+		r.heartbeat.NoteHandIn()
 		r.library.NoteHandIn()
 	}
-	ready, client := r.Ready(), visitor.Of(in.Client)
-	waits := ready && ctx.Err() == nil
+	ready := r.Ready()
 	if in.Pollen != nil {
 		r.public.prover.askers.Add(1)
 	}
 	results = make([]api.Result, len(in.Heads))
 	climbers := make([]climber, 0, 8) // on the stack
 	var accused, recalled []int
-	var settled, fromPages []climber
+	var doubtful []publicHead
 	var room extras
 	needsTicket, queries := false, r.recall(in)
 	for i, h := range in.Heads {
@@ -44,24 +41,19 @@ func (r *Relay) admit(ctx context.Context, in intake.HandIn) (results []api.Resu
 			continue
 		}
 		if result, ok := r.answerFromAlmanac(queries[i], in.Pollen); ok {
-			c := climber{index: i, head: queries[i].BoundCopy(r.Logs(), h), course: course{seal: true, up: true}}
-			if r.public.HasCopies(h) {
-				results[i], recalled, settled = result, append(recalled, i), append(settled, c)
-				continue
+			results[i], recalled = result, append(recalled, i)
+			if key, hasCopies := r.keyOfPaged(h, queries[i].Page); !hasCopies {
+				doubtful = append(doubtful, publicHead{climber{index: i, head: queries[i].BoundCopy(r.Logs(), h), course: course{seal: true, up: true}}, key})
 			}
-			c.stay = &stay{head: c.head}
-			if !waits || r.lodging.admits(c.stay) && r.lodging.paged.take(client, c.head, queries[i].HasCopiesSince, r.custody.Room()) {
-				results[i], recalled, fromPages = result, append(recalled, i), append(fromPages, c)
-				continue
-			}
+			continue
 		}
 		var next course
 		var toPollen link
 		if results[i], next, toPollen = r.answer(h, in.Pollen); next.up {
 			climbers = append(climbers, climber{index: i, head: queries[i].BoundCopy(r.Logs(), h), course: next})
 		}
-		if !next.seal && !next.refuse {
-			settled = append(settled, climber{index: i, head: h, course: course{seal: true, up: true, urgent: next.accuse}})
+		if key := entry.HeadKey(h).Short(); !next.seal && !next.refuse && !r.heartbeat.HasSpareCopies(key) {
+			doubtful = append(doubtful, publicHead{climber{index: i, head: h, course: course{seal: true, up: true, urgent: next.accuse}}, key})
 		}
 		if next.accuse {
 			accused = append(accused, i)
@@ -77,7 +69,7 @@ func (r *Relay) admit(ctx context.Context, in intake.HandIn) (results []api.Resu
 	if needsTicket && ready {
 		t = r.ticketFor(in, recalled, results)
 	}
-	taken := r.makeDurable(ctx, in, climbers, settled, fromPages, t, ready, results)
+	taken := r.makeDurable(ctx, in, climbers, doubtful, t, ready, results)
 	// Evidence comes last, so that a hand-in which waits holds none.
 	for _, i := range accused {
 		if results[i].Evidence = r.evidenceAgainst(in.Heads[i], &room); results[i].Evidence != nil && t != nil {
@@ -97,47 +89,27 @@ func retryAll(results []api.Result) {
 }
 
 // makeDurable gets or finds the copies of each head, and else makes its result "retry". It says which climbers the mix has taken.
-func (r *Relay) makeDurable(ctx context.Context, in intake.HandIn, climbers, settled, fromPages []climber, t *ticket, ready bool, results []api.Result) (taken []bool) {
-	if !ready || ctx.Err() != nil {
-		for _, c := range slices.Concat(settled, fromPages) {
-			results[c.index].Status = api.Retry
-		}
-		settled, fromPages = nil, nil
+func (r *Relay) makeDurable(ctx context.Context, in intake.HandIn, climbers []climber, doubtful []publicHead, t *ticket, ready bool, results []api.Result) (taken []bool) {
+	var round heartbeat.Round
+	asks := len(doubtful) > 0 && ready && ctx.Err() == nil
+	if asks { // The round runs while the others are sealed.
+		round = r.heartbeat.Ask()
 	}
-	var recount feed.Recount
-	if len(settled) > 0 { // It runs while the others are sealed.
-		if recount = r.public.Feed.Recount(); r.regulars.visit(visitor.Of(in.Client)) {
-			recount.Hurry()
+	taken = r.sendUp(ctx, in, climbers, t, ready)
+	if !asks {
+		for _, h := range doubtful {
+			results[h.index].Status = api.Retry
 		}
-	}
-	taken = r.sendUp(ctx, in, climbers, fromPages, t, ready)
-	if lacking := r.lacking(ctx, visitor.Of(in.Client), recount, settled, results); len(lacking) > 0 {
-		r.sendUp(ctx, in, lacking, nil, nil, ready)
+	} else if lacking := r.unconfirmed(ctx, visitor.Of(in.Client), round, doubtful); len(lacking) > 0 {
+		r.sendUp(ctx, in, lacking, nil, ready)
 		climbers = append(climbers, lacking...)
 	}
-	for _, c := range append(climbers, fromPages...) {
+	for _, c := range climbers {
 		if c.seal && !c.stay.sealed {
 			results[c.index].Status = api.Retry
 		}
 	}
 	return taken
-}
-
-// lacking returns the settled heads that have too few copies. Those that could not be counted must be retried.
-func (r *Relay) lacking(ctx context.Context, client visitor.ID, recount feed.Recount, settled []climber, results []api.Result) []climber {
-	if len(settled) == 0 {
-		return nil
-	}
-	defer timing.Copies.Since(time.Now())
-	ctx, done := r.lodging.awaitRecount(ctx, client)
-	defer done()
-	return slices.DeleteFunc(settled, func(c climber) bool {
-		copies := recount.CopiesOf(ctx, entry.HeadKey(c.head))
-		if copies == feed.Uncounted {
-			results[c.index].Status = api.Retry
-		}
-		return copies != feed.TooFew
-	})
 }
 
 // issueIfOfUse keeps no ticket for heads that a full backlog has turned away: they get no receipt.

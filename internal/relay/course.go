@@ -21,7 +21,7 @@ type knowledge interface {
 }
 
 // A course is what a relay does with a valid head. One that is neither refused nor sealed is settled:
-// it is acknowledged once a recount has found its copies, and else it is sealed and goes up.
+// it is acknowledged once neighbours vouch for its copies, and else it is sealed and goes up.
 type course struct {
 	refuse bool // as a tag, with a common head to hold instead
 	accuse bool // the answer has the evidence

@@ -15,7 +15,7 @@ import (
 
 const (
 	// The hand-ins that wait for custodians have one part in sealingShare of the connections' memory. So have those that wait
-	// for a recount. If they are stuck, there must be connections left for forks, so each counts handInBytes more.
+	// for neighbours. If they are stuck, there must be connections left for forks, so each counts handInBytes more.
 	sealingShare = 8
 	handInBytes  = 9 << 10
 	// A receipt is remembered for receiptEpochs at least, or maxReceipts: many seconds of a whole core.
@@ -38,7 +38,6 @@ type lodging struct {
 	custody sealer
 	public  knowledge
 	parking *parking
-	paged   *paged
 
 	mu                sync.Mutex
 	sealing, counting *fair.Bound[visitor.ID]
@@ -57,7 +56,7 @@ type stay struct {
 
 func newLodging(public knowledge, parking *parking, connectionMemory int) *lodging {
 	return &lodging{
-		public: public, parking: parking, paged: newPaged(), sealing: fair.NewBound[visitor.ID](connectionMemory / sealingShare),
+		public: public, parking: parking, sealing: fair.NewBound[visitor.ID](connectionMemory / sealingShare),
 		counting: fair.NewBound[visitor.ID](connectionMemory / sealingShare), newer: map[head.ID]struct{}{}, newerSince: time.Now(),
 	}
 }
@@ -90,8 +89,8 @@ func (l *lodging) seal(ctx context.Context, client visitor.ID, stays []*stay) {
 	}
 }
 
-// awaitRecount returns a context that has ended if too many hand-ins wait already.
-func (l *lodging) awaitRecount(ctx context.Context, client visitor.ID) (_ context.Context, done func()) {
+// awaitNeighbours returns a context that has ended if too many hand-ins wait already.
+func (l *lodging) awaitNeighbours(ctx context.Context, client visitor.ID) (_ context.Context, done func()) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if !l.counting.Take(place{Sender: client}, handInBytes) {
@@ -123,8 +122,7 @@ func (l *lodging) forgetOlder() {
 
 // isSafe reports whether custody may free a head.
 func (l *lodging) isSafe(h head.Head) bool {
-	subject := receipt.SubjectOf(h)
-	return l.hasReceipt(subject) || l.paged.isConfirmed(subject) || isSafe(h, l.public)
+	return l.hasReceipt(receipt.SubjectOf(h)) || isSafe(h, l.public)
 }
 
 func (l *lodging) hasReceipt(subject head.ID) bool {
@@ -144,7 +142,7 @@ func (l *lodging) review() {
 	}
 	sweep := l.reviews%receiptEpochs == 0
 	l.mu.Unlock()
-	if l.paged.forgetOld(epoch); sweep {
+	if sweep {
 		l.parking.forgetUnseen(now.Add(-receiptEpochs * epoch))
 	}
 }

@@ -28,7 +28,9 @@ type public struct {
 
 func (p *public) Settled(h head.Head) bool { return p.table.Load().Has(h) || p.Ledger.Settled(h) }
 
-func (p *public) HasCopies(h head.Head) bool { return p.Feed.HasCopies(entry.HeadKey(h)) }
+func (p *public) HasCopies(h head.Head) bool {
+	return p.Feed.Heartbeat.HasCopies(entry.HeadKey(h).Short())
+}
 
 func (p *public) HasForked(log head.LogID) bool {
 	count, _ := p.ForkCount(log)
@@ -119,6 +121,6 @@ func (p *public) fillTable(ctx context.Context) {
 			}
 			return true
 		})
-		clock.AwaitBeat(ctx, d.Timing().Tick)
+		p.Feed.NewlySettled().Wait(ctx, clock.UntilBeat(d.Timing().Tick))
 	}
 }

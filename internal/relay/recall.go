@@ -32,9 +32,9 @@ func (r *Relay) recall(in intake.HandIn) []almanac.Query {
 func (r *Relay) MayRecall(raw []byte) bool { return r.library.MayRecall(raw) }
 
 // answerFromAlmanac gives the result of a head that need not go up. It leaves a head to its usual course if the page is not on
-// this relay's branch, lacks copies, or cannot give the proof that the client wants.
+// this relay's branch, or cannot give the proof that the client wants.
 func (r *Relay) answerFromAlmanac(q almanac.Query, pollen *intake.Pollen) (result api.Result, ok bool) {
-	if q.Entry == nil || q.LacksCopies {
+	if q.Entry == nil {
 		return result, false
 	}
 	log := q.Head.LogID()

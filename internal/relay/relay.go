@@ -27,6 +27,7 @@ import (
 	"keelstone.example/treepollen/internal/shared/directory"
 	"keelstone.example/treepollen/internal/shared/feed"
 	"keelstone.example/treepollen/internal/shared/fold"
+	"keelstone.example/treepollen/internal/shared/heartbeat"
 	"keelstone.example/treepollen/internal/shared/home"
 	"keelstone.example/treepollen/internal/shared/ledger"
 	"keelstone.example/treepollen/internal/shared/pledge"
@@ -46,7 +47,8 @@ type Relay struct {
 	pollen   *pollen.Gatherer
 	tickets  *tickets
 	canaries *canaries
-	regulars *regulars
+	// heartbeat is the feed's.
+	heartbeat *heartbeat.Heartbeat
 	// Admission goes by these three alone.
 	clients    *tally
 	load       func() mix.Load
@@ -66,7 +68,7 @@ func New(env host.Env) *Relay {
 	p := &public{Ledger: ledger.New(env, ledger.Options{}), directory: env.Directory}
 	p.prover = prover{mirrors: p.Mirrors, logs: map[head.LogID]provenLog{}}
 	copies := home.NewHolder(env)
-	r := &Relay{env: env, clients: newTally(), regulars: newRegulars(), public: p, copies: copies, tickets: newTickets(env.MemoryFor(host.Tickets))}
+	r := &Relay{env: env, clients: newTally(), heartbeat: p.Feed.Heartbeat, public: p, copies: copies, tickets: newTickets(env.MemoryFor(host.Tickets))}
 	r.library = library.New(env, p.Ledger)
 	r.canaries = newCanaries(env.Self, env.Directory)
 	isSafe := func(h head.Head) bool { return r.canaries.isSpent(h) || r.lodging.isSafe(h) }
@@ -74,7 +76,7 @@ func New(env host.Env) *Relay {
 	r.pollen = pollen.New(env, pollen.Public{Common: p.common, Rival: p.rival, Rejoin: p.rejoin, MayBeRival: p.mayBeRival, Largest: p.largest, Forked: p.Forked, Proofs: p.prover.ahead})
 	r.custody = custody.New(env, custody.Hooks{
 		Safe: isSafe, Adopt: r.adopt, Fate: r.fate, Queued: r.queued, HasWayOut: r.hasWayOut, CaughtUp: p.Feed.Ready(),
-		Dummy: func() { p.Feed.Recount() },
+		Dummy: func() { r.heartbeat.Ask() },
 	})
 	r.lodging.custody = r.custody
 	r.mix = mix.New(env, r.custody.Room(), mix.Hooks{

@@ -2,6 +2,7 @@ package relay
 
 import (
 	"context"
+	"slices"
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/clock"
@@ -12,9 +13,9 @@ import (
 	"keelstone.example/treepollen/internal/shared/receipt"
 )
 
-// sendUp seals the climbers that may be acknowledged, with the heads from pages, and says which climbers the mix has taken.
+// sendUp seals the climbers that may be acknowledged, and says which climbers the mix has taken.
 // The mix comes first: a fork gets out even if no copies can be made.
-func (r *Relay) sendUp(ctx context.Context, in intake.HandIn, climbers, fromPages []climber, t *ticket, ready bool) (taken []bool) {
+func (r *Relay) sendUp(ctx context.Context, in intake.HandIn, climbers []climber, t *ticket, ready bool) (taken []bool) {
 	waits := ctx.Err() == nil
 	var isBulk, hasRoom bool
 	if len(climbers) > 0 {
@@ -36,9 +37,6 @@ func (r *Relay) sendUp(ctx context.Context, in intake.HandIn, climbers, fromPage
 		if entries[i].Lodged && taken[i] {
 			stays = append(stays, c.stay)
 		}
-	}
-	for _, c := range fromPages {
-		stays = append(stays, c.stay)
 	}
 	if len(stays) > 0 {
 		r.lodging.seal(ctx, visitor.Of(in.Client), stays)
@@ -72,9 +70,12 @@ func (r *Relay) receipted(e mix.Entry, got receipt.Receipt) {
 
 // adopt takes the heads that custody has recovered or inherited, or still holds after an epoch.
 func (r *Relay) adopt(heads []head.Head, inherited bool) {
+	if slices.ContainsFunc(heads, func(h head.Head) bool { return r.public.Settled(h) && !r.public.HasCopies(h) }) {
+		r.heartbeat.Ask() // A relay without clients has only old words.
+	}
 	var unsafe []head.Head
 	for _, h := range heads {
-		if !r.lodging.isSafe(h) && !r.lodging.parking.rests(h) && !r.lodging.paged.has(receipt.SubjectOf(h)) {
+		if !r.lodging.isSafe(h) && !r.lodging.parking.rests(h) {
 			unsafe = append(unsafe, h)
 		}
 	}

@@ -61,7 +61,7 @@ type catalog struct {
 // New answers other nodes, once Run has read the disk.
 func New(env host.Env, public *ledger.Ledger) *Library {
 	l := &Library{
-		env: env, public: public, volumes: almanac.NewSet(env, public.Mirrors), shelf: newShelf(env),
+		env: env, public: public, volumes: almanac.NewSet(env, public.Mirrors), shelf: newShelf(env, public.Feed.Heartbeat),
 		shares: peer.NewShares(servedRate, 2*almanac.MaxPage), stirred: clock.NewSignal(),
 	}
 	l.catalog.Store(&catalog{})

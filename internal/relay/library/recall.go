@@ -45,6 +45,7 @@ func (l *Library) Recall(queries []almanac.Query) {
 	for _, at := range leads {
 		if excerpt, err := l.shelf.excerpt(at.label.Digest, at.index, at.size, buffer[:]); err == nil {
 			log, size, page := at.log.ID(), at.size, at.label.Digest
+			at.Page = page
 			at.HasCopiesSince = func(since time.Time) bool { return l.stillCounts(log, size, page, since) }
 			at.OfSize, at.LacksCopies = at.contents.Read(at.label, excerpt, at.log.Origin, at.size), !l.hasCopies(c, at.label, time.Time{})
 			if at.Match(c.Logs()) && !at.LacksCopies {

@@ -154,7 +154,7 @@ func TestAFullRoomPromisesTheNewestPagesAndKeepsItsWord(t *testing.T) {
 		if newStock(f.Library).plan(c); f.shelf.size() != kept {
 			t.Errorf("%d of %d promised bytes are left", f.shelf.size(), kept)
 		}
-		f.shelf = newShelf(f.env)
+		f.shelf = newShelf(f.env, f.shelf.heartbeat)
 		f.shelf.load()
 	}
 }

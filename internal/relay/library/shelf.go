@@ -14,13 +14,15 @@ import (
 	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/host"
 	"keelstone.example/treepollen/internal/shared/almanac"
+	"keelstone.example/treepollen/internal/shared/heartbeat"
 )
 
 // A shelf has the pages on the disk. Each was verified before it was written.
 type shelf struct {
-	env    host.Env
-	files  blobs.Store
-	loaded chan struct{}
+	env       host.Env
+	heartbeat *heartbeat.Heartbeat
+	files     blobs.Store
+	loaded    chan struct{}
 
 	// changing orders the writing and deleting of files, and guards the promises. The door never waits for it.
 	changing sync.Mutex
@@ -34,8 +36,8 @@ type page struct {
 	promise
 }
 
-func newShelf(env host.Env) *shelf {
-	s := &shelf{env: env, files: env.Pages, loaded: make(chan struct{}), pages: map[almanac.Digest]*page{}}
+func newShelf(env host.Env, beat *heartbeat.Heartbeat) *shelf {
+	s := &shelf{env: env, heartbeat: beat, files: env.Pages, loaded: make(chan struct{}), pages: map[almanac.Digest]*page{}}
 	if s.files == nil {
 		s.files = blobs.In(env.Store)
 	}
@@ -95,9 +97,11 @@ func (s *shelf) set(digest almanac.Digest, p *page) {
 	if old := s.pages[digest]; old != nil {
 		s.bytes -= old.Bytes()
 		delete(s.pages, digest)
+		s.heartbeat.Withdraw(heartbeat.PageKey(digest))
 	}
 	if p != nil {
 		s.pages[digest], s.bytes = p, s.bytes+p.Bytes()
+		s.heartbeat.Vouch(heartbeat.PageKey(digest))
 	}
 }
 

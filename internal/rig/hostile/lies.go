@@ -14,9 +14,11 @@ import (
 	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/relay/intake"
+	"keelstone.example/treepollen/internal/rig/frames"
 	"keelstone.example/treepollen/internal/shared/api"
 	"keelstone.example/treepollen/internal/shared/entry"
 	"keelstone.example/treepollen/internal/shared/feed"
+	"keelstone.example/treepollen/internal/shared/heartbeat"
 	"keelstone.example/treepollen/internal/shared/round"
 )
 
@@ -45,8 +47,9 @@ func (r *Relay) lieAboutCrowds() {
 // lieOnFeed claims to hold everything and to be the best way to an auditor, lists keys without end,
 // and gives old blocks again in place of new ones. None of it is a forgery.
 func (r *Relay) lieOnFeed() {
-	pretend(r, feed.StillHolds, func(_ string, q feed.Inquiry) feed.Holdings {
-		return feed.Holdings{Held: slices.Repeat([]bool{true}, len(q.Keys))}
+	boast := frames.Boast(r.env.Net)
+	intercept(r, heartbeat.Beat, func(ctx context.Context, c call[heartbeat.Question, heartbeat.Answer]) (heartbeat.Answer, error) {
+		return boast(ctx, c.from, c.request)
 	})
 	pretend(r, feed.ListKeys, func(_ string, wanted feed.KeyRange) feed.KeyPage {
 		page := feed.KeyPage{Next: append(wanted.From, 0)}

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,13 +13,14 @@ import (
 	"keelstone.example/treepollen/internal/rig/frames"
 	"keelstone.example/treepollen/internal/shared/feed"
 	"keelstone.example/treepollen/internal/shared/flow/runner"
+	"keelstone.example/treepollen/internal/shared/heartbeat"
 	"keelstone.example/treepollen/internal/shared/ledger"
 )
 
 // Liar is a relay that tells each node what a test chooses, and swallows every head that it
 // should carry.
 type Liar struct {
-	// HoldsAll makes it say that it has synced whatever it is asked about.
+	// HoldsAll makes it say that it has synced whatever its neighbours have.
 	HoldsAll atomic.Bool
 
 	env     host.Env
@@ -38,13 +38,11 @@ func (n *Network) TwoFaced(name string) *Liar {
 		env.Mux.HandleStream(runner.StreamName, frames.Taking(frames.Endless, nil))
 		own, boasting := env, new(peer.Mux)
 		own.Mux = new(peer.Mux)
-		feed.New(own, feed.Options{Sink: func(feed.Delivery) error { return nil }})
-		feed.StillHolds.Handle(boasting, func(_ context.Context, _ string, q feed.Inquiry) (feed.Holdings, error) {
-			return feed.Holdings{Held: slices.Repeat([]bool{true}, len(q.Keys))}, nil
-		})
+		feed.New(own, feed.Options{Sink: func(feed.Delivery) error { return nil }, Settles: func(feed.Key) bool { return false }})
+		heartbeat.Beat.Handle(boasting, frames.Boast(env.Net))
 		endpoint := n.Net.Join(name, peer.Funcs{Accept: env.Mux.AcceptStream, Serve: func(ctx context.Context, from, method string, request []byte) ([]byte, error) {
 			mux := own.Mux
-			if method == string(feed.StillHolds) && l.HoldsAll.Load() {
+			if method == string(heartbeat.Beat) && l.HoldsAll.Load() {
 				mux = boasting
 			}
 			return mux.ServePeer(ctx, from, method, request)

@@ -27,6 +27,8 @@ type Query struct {
 	Entry *Entry
 	// OfSize is what such a page has of the head's size.
 	OfSize *Entry
+	// Page, set with OfSize, is that page.
+	Page Digest
 	// LacksCopies is set if too many of that page's holders may be absent. Then it acknowledges nothing.
 	LacksCopies bool
 	// HasCopiesSince, set with OfSize, reports whether enough of them have been heard after a time.

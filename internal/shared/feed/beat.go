@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"keelstone.example/treepollen/internal/machine/clock"
+	"keelstone.example/treepollen/internal/shared/heartbeat"
 )
 
 // Heads come down to all relays together, on a beat, and cost each one reply, one sync and one round
@@ -25,11 +26,19 @@ func (f *Feed) usualBeat() time.Duration {
 	return min(max(f.env.Directory.Get().Timing().Poll, minBeat), maxBeat)
 }
 
+// beat is shorter at a relay that has clients, and at its neighbours: a head that clients bring before it is settled must be sealed.
 func (f *Feed) beat() time.Duration {
-	if f.bustle.isBusy() {
-		return minBeat
+	if f.Heartbeat == nil {
+		return f.usualBeat()
 	}
-	return f.usualBeat()
+	switch max(f.Heartbeat.Load(), f.Heartbeat.NeighboursLoad()) {
+	case heartbeat.Busy:
+		return minBeat
+	case heartbeat.Active:
+		return min(f.usualBeat(), heartbeat.Period)
+	default:
+		return f.usualBeat()
+	}
 }
 
 // beatFor is a relay's Want.Beat for an auditor. While living auditors miss each other, any head may be one that they need.

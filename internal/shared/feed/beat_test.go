@@ -72,6 +72,7 @@ func TestAHeadThatARelayHasVouchedForOrListedSurvivesAPowerCut(t *testing.T) {
 			held, _ := f.serveHolds(context.Background(), relay(1), []Key{key})
 			return held[0]
 		},
+		func(f *Feed, key Key) bool { return f.Heartbeat.Vouches(key.Short()) },
 		func(f *Feed, _ Key) bool { return len(f.List(0, 1)) > 0 },
 	} {
 		simulate(t, 6, 1, func(n *testNet) {
@@ -94,11 +95,11 @@ func TestABusyRelaySettlesHeadsBeforeItsQuietNeighboursBeat(t *testing.T) {
 		n.boot()
 		busy := n.feed(relay(0))
 		go func() {
-			for clock.Sleep(n.t.Context(), time.Second/(2*busyHandIns)) {
-				busy.NoteHandIn()
+			for clock.Sleep(n.t.Context(), 10*time.Millisecond) {
+				busy.Heartbeat.NoteHandIn()
 			}
 		}()
-		time.Sleep(2 * doubtTime)
+		time.Sleep(2 * time.Minute)
 		for i := range 30 {
 			key := n.publish(auditor(i%20), kindHead, fmt.Sprint(i))
 			n.await("settled", 2*minBeat, n.relays[:1], func(f *Feed) bool { r, _ := f.Get(key); return r.Marks&Settled != 0 })

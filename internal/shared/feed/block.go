@@ -143,7 +143,6 @@ func (f *Feed) takeRun(ctx context.Context, from string, run []Block) (taken int
 		f.shelf.put(b, false, f.noteReport(b) || urgent[i])
 	}
 	if !f.options.Auditor {
-		f.bustle.noteBlocks(run)
 		f.noteWrite()
 	}
 	return len(run), nil

@@ -25,6 +25,7 @@ import (
 	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/shared/directory"
+	"keelstone.example/treepollen/internal/shared/heartbeat"
 )
 
 // Lane keeps a flood of one sort of entries from delaying the other.
@@ -86,6 +87,9 @@ const (
 // Feed is one node's store of entries, and its dealings with other nodes' feeds.
 type Feed struct {
 	*Store
+	// Heartbeat is nil at an auditor.
+	Heartbeat *heartbeat.Heartbeat
+
 	env      host.Env
 	options  Options
 	shelf    *shelf
@@ -94,11 +98,11 @@ type Feed struct {
 	ready    *readiness
 	roll     roll
 	absences absences
-	bustle   bustle
 	skips    skips
 	upgraded bool
 
-	recounter *recounter
+	settler *settler
+	settled clock.Signal
 
 	relayBytes, auditorBytes, carried, callBacks *peer.Shares
 	unresolvedTurn, snapshotTurn                 *semaphore.Weighted
@@ -148,7 +152,11 @@ func New(env host.Env, options Options) *Feed {
 	f.scanned = options.Auditor && !f.ready.blank.Load()
 	f.skips.load(env.Store)
 	f.upgradeStore()
-	f.recounter = newRecounter(f)
+	if options.Settles != nil {
+		f.Heartbeat, f.settled = heartbeat.New(env, f.isStalled), clock.NewSignal()
+		f.heartbeat = f.Heartbeat
+		f.settler = newSettler(f)
+	}
 	f.serve()
 	handle(f, hasTaken, f.serveTaken)
 	return f
@@ -166,7 +174,7 @@ func (f *Feed) Run(ctx context.Context) {
 		}
 	}
 	if f.options.Settles != nil {
-		jobs = append(jobs, newSettler(f).run, f.recounter.run)
+		jobs = append(jobs, f.settler.run, f.Heartbeat.Run)
 	}
 	for _, job := range jobs {
 		running.Go(func() { job(ctx) })

@@ -176,7 +176,7 @@ func (n *testNet) connect(groups [][]string, links ...[2]string) {
 	})
 }
 
-const logPrefix, lastHeads = 9, 16
+const lastHeads = 16
 
 func lastHeadKeys(f *Feed) (keys []Key) {
 	found := map[string]int{}

@@ -15,6 +15,7 @@ import (
 	"keelstone.example/treepollen/internal/machine/host/hosttest"
 	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/machine/peer"
+	"keelstone.example/treepollen/internal/shared/heartbeat"
 )
 
 // The ways in which a test's relay lies.
@@ -207,7 +208,7 @@ func FuzzSpans(f *testing.F) {
 }
 
 func FuzzPeerMessages(f *testing.F) {
-	methods := []string{string(Pull), string(Give), string(ListKeys), string(Fetch), string(Holds), string(StillHolds), string(Wake)}
+	methods := []string{string(Pull), string(Give), string(ListKeys), string(Fetch), string(Holds), string(heartbeat.Beat), string(Wake)}
 	f.Add(byte(0), peer.Encode(Want{Have: Vector{{}: {{7, 2}}}, Turn: 1, Trade: true}))
 	f.Add(byte(1), peer.Encode(Gift{Blocks: [][]byte{peer.Encode(Block{})}, Evidence: []Entry{{Key: Key{kindEvidence}}}}))
 	f.Add(byte(2), peer.Encode(KeyRange{From: []byte{9}, To: []byte{1}}))

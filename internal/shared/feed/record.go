@@ -11,7 +11,7 @@ import (
 const (
 	tableRecords   = 'r' // key → position, time, marks, body
 	tableOrder     = 'o' // position → key, time
-	tableUnsettled = 'u' // key → nothing
+	tableUnsettled = 'u' // Only in a store from before the heartbeat.
 	tableLives     = 'l' // life number → life name, positions used before it
 	tableCursors   = 'c' // Only in a store from before blocks.
 	tableBlocks    = 'b' // stream, number → time of arrival, block
@@ -43,6 +43,8 @@ const (
 	kindEvidence = 'e'
 	kindHead     = 'h'
 	kindPolled   = 'p'
+	// logPrefix is the length of a key's kind and log.
+	logPrefix = 9
 )
 
 // MarshalBinary spares CBOR a walk over the array, byte by byte.

@@ -21,7 +21,6 @@ func (s *Store) Rename(from, to Key, along func(b *kv.Batch, merged bool)) {
 	s.noteDrop(from)
 	s.unlist(&b, record)
 	b.Delete(tableKey(tableRecords, from[:]))
-	b.Delete(tableKey(tableUnsettled, from[:]))
 	s.add(&b, moved)
 	b.Set(tableKey(tableLast, nil), kv.Uint(s.last))
 	along(&b, merged)

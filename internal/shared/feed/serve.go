@@ -46,7 +46,6 @@ func (f *Feed) serve() {
 		return fetched, f.charge(ctx, from, keyCost*fetched.Done+bodyBytes(fetched.Entries))
 	})
 	handle(f, Holds, f.serveHolds)
-	StillHolds.Handle(f.env.Mux, f.serveStillHolds)
 }
 
 func handle[Request, Reply any](f *Feed, method peer.Method[Request, Reply], serve func(context.Context, string, Request) (Reply, error)) {

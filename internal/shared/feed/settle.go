@@ -2,211 +2,150 @@ package feed
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/kv"
-	"keelstone.example/treepollen/internal/shared/directory"
+	"keelstone.example/treepollen/internal/shared/heartbeat"
 )
 
 const (
-	// Neighbours are asked settleLag after the beat that brings them the same heads, and again within retryPause.
-	settleLag  = 300 * time.Millisecond
-	retryPause = time.Second
-	// A spare is asked for doubtTime after the nearest neighbours were not enough.
-	doubtTime       = time.Minute
-	settleTries     = 8
-	holdsLimit      = 3 * time.Second
-	spareAsked      = 1
-	widelyAsked     = 16
-	downtime        = 30 * time.Second
-	minReviewPause  = 5 * time.Second
-	maxReviewPause  = 30 * time.Second
+	// syncDelay lets the blocks of one reply share a sync.
+	syncDelay = 20 * time.Millisecond
+	// A new head is asked about settleTries times, and with the older ones from then on.
+	settleTries                    = 8
+	minReviewPause, maxReviewPause = 5 * time.Second, 30 * time.Second
+	// Only one review in wideReviewEvery asks far along the ring, in case the nearest neighbours lie.
 	wideReviewEvery = 8
 )
 
-// settler finds out which entries the ring neighbours have synced. It asks
-// about news a few times in quick succession, and reviews the rest from disk.
+// settler syncs a relay's new heads, vouches for them, and marks those that enough neighbours have too.
 type settler struct {
 	*Feed
+	// tries counts the rounds since each new head came. overdue has the unsettled heads that are no longer new.
 	tries       map[Key]int
-	down        map[string]time.Time
-	reviewFrom  []byte
+	overdue     map[Key]bool
 	idleReviews int
-	doubted     time.Time
 }
 
+// newSettler vouches for the stored heads.
 func newSettler(f *Feed) *settler {
-	return &settler{Feed: f, tries: map[Key]int{}, down: map[string]time.Time{}, doubted: time.Now()}
+	s := &settler{Feed: f, tries: map[Key]int{}, overdue: map[Key]bool{}}
+	s.loadHeads()
+	s.takeNews()
+	return s
 }
 
 func (s *settler) run(ctx context.Context) {
 	s.settling.Store(true)
-	review := time.NewTimer(0)
-	defer review.Stop()
-	for ctx.Err() == nil {
-		if s.takeNews(); len(s.tries) == 0 {
-			select {
-			case <-s.wrote:
-			case <-review.C:
-				review.Reset(s.review(ctx))
-			case <-ctx.Done():
-			}
-			continue
+	var round, review <-chan time.Time
+	for {
+		if round == nil && len(s.tries) > 0 {
+			round = time.After(s.untilRound())
 		}
-		pause := s.beat()
-		if s.doubts() {
-			pause = min(pause, retryPause)
+		if review == nil && len(s.overdue) > 0 {
+			review = time.After(min(minReviewPause*time.Duration(1+s.idleReviews), maxReviewPause))
 		}
-		clock.Sleep(ctx, clock.UntilPhase(pause, settleLag))
-		s.takeNews()
-		s.syncIfNeeded()
-		s.settleNews(ctx)
 		select {
-		case <-review.C:
-			review.Reset(s.review(ctx))
-		default:
+		case <-s.wrote:
+			clock.Sleep(ctx, syncDelay)
+			s.takeNews()
+			markHeld(s, s.tries)
+		case <-s.Heartbeat.Heard():
+			markHeld(s, s.tries)
+		case <-round:
+			round = nil
+			s.ask()
+		case <-review:
+			review = nil
+			s.review()
+		case <-ctx.Done():
+			return
 		}
 	}
 }
 
 func (s *settler) takeNews() {
-	s.Store.mu.Lock()
-	defer s.Store.mu.Unlock()
-	for _, key := range s.unsettled {
+	for _, key := range s.vouchForNews() {
 		if len(s.tries) < MaxKeys {
 			s.tries[key] = 0
+		} else {
+			s.overdue[key] = true
 		}
 	}
-	s.unsettled = nil
 }
 
-func (s *settler) settleNews(ctx context.Context) {
-	var keys []Key
-	spare := 0
-	for key, tries := range s.tries {
-		keys = append(keys, key)
-		if s.doubts() {
-			spare = max(spare, spareAsked+tries/2)
-		}
-		if s.tries[key]++; tries+1 == settleTries {
-			delete(s.tries, key)
-		}
+// untilRound leaves the neighbours time to sync the heads that the same beat has brought them.
+func (s *settler) untilRound() time.Duration {
+	if s.Heartbeat.Load() == heartbeat.Busy {
+		return clock.UntilPhase(minBeat, minBeat*2/5)
 	}
-	for _, key := range s.settle(ctx, keys, spare, s.bustle.takeBlocks()) {
-		delete(s.tries, key)
+	period := s.usualBeat()
+	if s.mostTries() > 0 {
+		period = min(period, heartbeat.Period)
 	}
+	return clock.UntilPhase(period, heartbeat.Lag)
+}
+
+func (s *settler) mostTries() (most int) {
 	for _, tries := range s.tries {
-		if tries > 1 { // The first try may come early, for a head from a busy neighbour.
-			s.doubted = time.Now()
+		most = max(most, tries)
+	}
+	return most
+}
+
+// ask goes further along the ring, the longer a head has waited. The first round may come early, for a head from a busy neighbour.
+func (s *settler) ask() {
+	if len(s.tries) == 0 {
+		return
+	}
+	if most := s.mostTries(); most > 1 {
+		s.Heartbeat.Widen(most / 2)
+	}
+	if s.Heartbeat.Load() != heartbeat.Active { // Its beats are enough.
+		s.Heartbeat.AskQuorum()
+	}
+	for key := range s.tries {
+		if s.tries[key]++; s.tries[key] > settleTries {
+			delete(s.tries, key)
+			s.overdue[key] = true
 		}
 	}
 }
 
-func (s *settler) doubts() bool { return time.Since(s.doubted) < doubtTime }
-
-// review asks about one page of the unsettled entries, and says when to go on.
-func (s *settler) review(ctx context.Context) time.Duration {
-	prefix := tableKey(tableUnsettled, nil)
-	var keys []Key
-	s.disk.Scan(tableKey(tableUnsettled, s.reviewFrom), kv.End(prefix), func(key, _ []byte) bool {
-		if len(key) == len(prefix)+KeySize {
-			keys = append(keys, Key(key[len(prefix):]))
-		}
-		return len(keys) < MaxKeys
-	})
-	full := len(keys) == MaxKeys
-	if s.reviewFrom = nil; full {
-		s.reviewFrom = slices.Clone(keys[len(keys)-1][:])
+// review goes by the answers to the review before. It is ever rarer while none settles: neighbours that started later have only the last few heads.
+func (s *settler) review() {
+	if s.idleReviews++; markHeld(s, s.overdue) {
+		s.idleReviews = 0
 	}
-	keys = slices.DeleteFunc(keys, func(key Key) bool { _, news := s.tries[key]; return news })
-	if len(keys) > 0 && len(s.settle(ctx, keys, s.reviewSpare(), nil)) == 0 {
-		// Neighbours that started later have only the last few heads.
-		s.idleReviews++
-		return min(minReviewPause*time.Duration(s.idleReviews), maxReviewPause)
+	if len(s.overdue) == 0 {
+		return
 	}
-	if s.idleReviews = 0; full {
-		return retryPause
-	}
-	return clock.UntilBeat(minReviewPause)
-}
-
-// reviewSpare asks widely only now and then, in case the nearest neighbours lie.
-func (s *settler) reviewSpare() int {
 	if s.idleReviews%wideReviewEvery == 1 {
-		return widelyAsked
+		s.Heartbeat.Widen(heartbeat.MostAsked)
 	}
-	return spareAsked + 1
+	s.Heartbeat.AskQuorum()
 }
 
-// settle marks and returns the keys that enough neighbours hold.
-func (s *settler) settle(ctx context.Context, keys []Key, spare int, blocks [][]byte) []Key {
-	quorum := s.recounter.quorum()
-	keys = s.heldBy(ctx, s.liveAfter(min(quorum.Total+spare, widelyAsked), quorum, s.down), quorum, keys, blocks)
-	if len(keys) > 0 {
-		var b kv.Batch
-		for _, key := range keys {
-			b.Delete(tableKey(tableUnsettled, key[:]))
+// markHeld settles and removes the waiting heads that have their copies, and reports whether there were any.
+func markHeld[V any](s *settler, waiting map[Key]V) bool {
+	var held []Key
+	for key := range waiting {
+		if s.Heartbeat.HasCopies(key.Short()) {
+			held = append(held, key)
+			delete(waiting, key)
+		} else if !s.Heartbeat.Vouches(key.Short()) {
+			delete(waiting, key)
 		}
-		s.syncIfNeeded() // Their blocks too, which show an auditor with an old disk what it lacks.
-		s.Mark(&b, Settled, keys...)
 	}
-	return keys
+	if len(held) == 0 {
+		return false
+	}
+	s.syncIfNeeded() // Their blocks too, which show an auditor with an old disk what it lacks.
+	s.Mark(&kv.Batch{}, Settled, held...)
+	s.settled.Raise()
+	return true
 }
 
-// heldBy asks nodes about keys, and returns those that a quorum of them holds. One that lacks some is given the blocks.
-func (s *settler) heldBy(ctx context.Context, nodes []string, quorum directory.CustodyQuorum, keys []Key, blocks [][]byte) (enough []Key) {
-	type answer struct {
-		from string
-		held []bool
-	}
-	answers := make(chan answer, len(nodes))
-	asking, cancel := context.WithTimeout(ctx, holdsLimit)
-	defer cancel()
-	for _, name := range nodes {
-		go func() {
-			held := s.recounter.askToSettle(asking, name, keys)
-			if len(blocks) > 0 && slices.Contains(held, false) && s.give(asking, name, Gift{Serial: s.env.Directory.Get().Serial(), Blocks: blocks}) == nil {
-				held = s.recounter.askToSettle(asking, name, keys)
-			}
-			answers <- answer{name, held}
-		}()
-	}
-	holders := make([][]string, len(keys))
-	for i := 0; i < len(nodes) && len(enough) < len(keys); i++ {
-		a := <-answers
-		if len(a.held) != len(keys) {
-			s.down[a.from], s.doubted = time.Now(), time.Now()
-			continue
-		}
-		delete(s.down, a.from)
-		for i, held := range a.held {
-			if held && !quorum.IsMetBy(holders[i]) {
-				if holders[i] = append(holders[i], a.from); quorum.IsMetBy(holders[i]) {
-					enough = append(enough, keys[i])
-				}
-			}
-		}
-	}
-	return enough
-}
-
-// liveAfter walks the ring past nodes that lately failed to answer, and
-// falls back on those if the others are too few.
-func (f *Feed) liveAfter(count int, quorum directory.CustodyQuorum, failedAt map[string]time.Time) []string {
-	var live, down []string
-	for _, node := range f.env.Directory.Get().After(f.env.Self, directory.Relay) {
-		if since, failed := failedAt[node.Name]; failed && time.Since(since) < downtime {
-			down = append(down, node.Name)
-		} else if quorum.CrowdsOut(node.Name, live, count) {
-			continue
-		} else if live = append(live, node.Name); len(live) == count {
-			break
-		}
-	}
-	if !quorum.IsMetBy(live) {
-		live = append(live, down[:min(len(down), widelyAsked)]...)
-	}
-	return live
-}
+// NewlySettled is raised when heads have been marked Settled. It serves one listener.
+func (f *Feed) NewlySettled() clock.Signal { return f.settled }

@@ -4,12 +4,13 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
-	"math/rand/v2"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/kv"
+	"keelstone.example/treepollen/internal/shared/heartbeat"
 )
 
 // Store holds a node's entries, by key and in order of arrival.
@@ -18,15 +19,16 @@ type Store struct {
 	settles func(Key) bool
 	lives   []life
 	// settling is set once a settler runs.
-	settling atomic.Bool
+	settling  atomic.Bool
+	heartbeat *heartbeat.Heartbeat
+	syncBegan atomic.Pointer[time.Time]
 
-	mu        sync.Mutex
-	last      uint64 // The last position used.
-	evidence  Digest
-	tenure    Tenure
-	dropped   []Key // The last of the tenure's drops.
-	unsettled []Key // New, and not yet taken by the settler.
-	wrote     clock.Signal
+	mu       sync.Mutex
+	last     uint64 // The last position used.
+	evidence Digest
+	news     []Key // Heads that the settler has not yet taken.
+	vouched  vouched
+	wrote    clock.Signal
 	// Of so many writes, the first so many are synced.
 	writes, synced uint64
 	durable        uint64 // Only positions up to here are shown to peers.
@@ -44,7 +46,7 @@ func (d *Digest) flip(key Key) {
 }
 
 func openStore(disk kv.Store, settles func(Key) bool) *Store {
-	s := &Store{disk: disk, settles: settles, wrote: clock.NewSignal(), tenure: Tenure{Life: rand.Uint64()}}
+	s := &Store{disk: disk, settles: settles, wrote: clock.NewSignal(), vouched: vouched{byLog: map[[logPrefix]byte][]heartbeat.Key{}}}
 	if value, _ := disk.Get(tableKey(tableLast, nil)); len(value) == 8 {
 		s.last = binary.BigEndian.Uint64(value)
 	}
@@ -127,11 +129,8 @@ func (s *Store) add(b *kv.Batch, a Addition) bool {
 			a.Along(b)
 		}
 	}
-	if record.Marks&Settled == 0 && s.settles != nil && s.settles(a.Key) {
-		b.Set(tableKey(tableUnsettled, a.Key[:]), nil)
-		if len(s.unsettled) < MaxKeys {
-			s.unsettled = append(s.unsettled, a.Key)
-		}
+	if s.settles != nil && s.settles(a.Key) {
+		s.news = append(s.news, a.Key)
 	}
 	if !a.Unlisted {
 		s.last++
@@ -159,7 +158,10 @@ func (s *Store) syncIfNeeded() {
 	if !needed {
 		return
 	}
+	began := new(time.Now())
+	s.syncBegan.CompareAndSwap(nil, began)
 	s.disk.WriteSync(&kv.Batch{})
+	s.syncBegan.CompareAndSwap(began, nil)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.synced, s.durable = max(s.synced, writes), max(s.durable, last)
@@ -209,9 +211,6 @@ func (s *Store) Remove(b *kv.Batch, keys ...Key) {
 			s.noteDrop(key)
 			s.unlist(b, record)
 			b.Delete(tableKey(tableRecords, key[:]))
-			if record.Marks&Settled == 0 {
-				b.Delete(tableKey(tableUnsettled, key[:]))
-			}
 		}
 	}
 	s.disk.Write(b)

@@ -90,9 +90,6 @@ func (r Round) await(ctx context.Context, end time.Time, key Key) (held, isLate 
 	}
 }
 
-// Await returns when no more answers are worth waiting for.
-func (r Round) Await(ctx context.Context) { r.await(ctx, r.ends, Key{}) }
-
 func (r Round) hasHeard(n *neighbour) bool { return n.heard >= r.number }
 
 // more returns a channel that is closed by the next answer, or nil if none is worth waiting for.

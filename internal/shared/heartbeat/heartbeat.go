@@ -89,6 +89,9 @@ func (h *Heartbeat) Vouch(key Key) { h.own.add(key) }
 // Withdraw undoes Vouch.
 func (h *Heartbeat) Withdraw(key Key) { h.own.remove(key) }
 
+// Vouches reports whether this relay does.
+func (h *Heartbeat) Vouches(key Key) bool { return h.own.has(key) }
+
 // Heard is raised when a neighbour has answered. It serves one listener.
 func (h *Heartbeat) Heard() clock.Signal { return h.heard }
 

@@ -8,30 +8,36 @@ import (
 	"time"
 
 	"keelstone.example/treepollen/internal/machine/kv"
+	"keelstone.example/treepollen/internal/shared/directory"
+	"keelstone.example/treepollen/internal/shared/heartbeat"
 )
 
-func TestARecountSeesEachKindOfLossAtOnce(t *testing.T) {
-	for loss, c := range map[string]struct {
-		lose func(*testNet, Key)
-		want Copies
-	}{
-		"dead":         {func(n *testNet, _ Key) { n.Crash(relay(1)) }, Uncounted},
-		"wiped":        {func(n *testNet, _ Key) { n.wipe(relay(1)) }, TooFew},
-		"dropped":      {func(n *testNet, key Key) { n.feed(relay(1)).Remove(&kv.Batch{}, key) }, TooFew},
-		"dropped here": {func(n *testNet, key Key) { n.feed(relay(0)).Remove(&kv.Batch{}, key) }, TooFew},
-		"dropped long ago": {func(n *testNet, key Key) {
-			keys := append([]Key{key}, n.keepEverywhere("more", maxDropped)...)
+const (
+	// confirmTime is ample for a round, and for the rest of a neighbour's list.
+	confirmTime = 4 * time.Second
+	// severalAnswers is more keys than one answer has.
+	severalAnswers = 3000
+)
+
+func TestARoundSeesEachKindOfLossAtOnce(t *testing.T) {
+	for name, lose := range map[string]func(*testNet, Key){
+		"dead":         func(n *testNet, _ Key) { n.Crash(relay(1)) },
+		"wiped":        func(n *testNet, _ Key) { n.wipe(relay(1)) },
+		"dropped":      func(n *testNet, key Key) { n.feed(relay(1)).Remove(&kv.Batch{}, key) },
+		"dropped here": func(n *testNet, key Key) { n.feed(relay(0)).Remove(&kv.Batch{}, key) },
+		"dropped long ago": func(n *testNet, key Key) {
+			keys := append([]Key{key}, n.keepEverywhere("more", 10_000)...)
 			n.feed(relay(1)).Remove(&kv.Batch{}, keys...)
-		}, TooFew},
+		},
 	} {
-		t.Run(loss, func(t *testing.T) {
+		t.Run(name, func(t *testing.T) {
 			simulate(t, 3, 1, func(n *testNet) {
 				n.boot()
 				key, f := n.keepEverywhere("head", 1)[0], n.feed(relay(0))
-				n.await("confirmed", 2*surveyPause, n.relays[:1], confirms(key))
-				c.lose(n, key)
-				if got := copiesOf(f, key); got != c.want || got == TooFew && f.HasCopies(key) {
-					t.Errorf("the recount finds %v, want %v; custody may free it: %v", got, c.want, f.HasCopies(key))
+				n.await("confirmed", confirmTime, n.relays[:1], confirms(key))
+				lose(n, key)
+				if confirms(key)(f) || f.Heartbeat.HasCopies(key.Short()) {
+					t.Errorf("it is confirmed, or custody may free it: %v", f.Heartbeat.HasCopies(key.Short()))
 				}
 			})
 		})
@@ -41,8 +47,8 @@ func TestARecountSeesEachKindOfLossAtOnce(t *testing.T) {
 func TestADropVoidsNoOtherEntry(t *testing.T) {
 	simulate(t, 3, 1, func(n *testNet) {
 		n.boot()
-		keys := n.keepEverywhere("head", 2*surveyStep)
-		n.await("confirmed", 5*surveyPause, n.relays[:1], confirms(keys[1]))
+		keys := n.keepEverywhere("head", severalAnswers)
+		n.await("confirmed", 10*time.Second, n.relays[:1], confirms(keys[1]))
 		if n.feed(relay(1)).Remove(&kv.Batch{}, keys[0]); !confirms(keys[1])(n.feed(relay(0))) {
 			t.Error("it is no longer confirmed")
 		}
@@ -52,9 +58,9 @@ func TestADropVoidsNoOtherEntry(t *testing.T) {
 func TestEntriesAreConfirmedAgainAfterANeighboursRestart(t *testing.T) {
 	simulate(t, 3, 1, func(n *testNet) {
 		n.boot()
-		keys := n.keepEverywhere("head", 4*surveyStep)
+		keys := n.keepEverywhere("head", severalAnswers)
 		for range 2 {
-			n.await("the oldest is confirmed", 5*surveyPause, n.relays[:1], confirms(keys[0]))
+			n.await("the oldest is confirmed", 10*time.Second, n.relays[:1], confirms(keys[0]))
 			if n.start(relay(1)); !confirms(keys[len(keys)-1])(n.feed(relay(0))) {
 				t.Error("the newest is not confirmed at once")
 			}
@@ -62,16 +68,16 @@ func TestEntriesAreConfirmedAgainAfterANeighboursRestart(t *testing.T) {
 	})
 }
 
-func TestARecountPassesSilentNeighbours(t *testing.T) {
+func TestARoundPassesSilentNeighbours(t *testing.T) {
 	simulate(t, 6, 1, func(n *testNet) {
 		n.boot()
 		key, f := n.keepEverywhere("head", 1)[0], n.feed(relay(0))
-		n.await("confirmed", 2*surveyPause, n.relays[:1], confirms(key))
-		nearest := f.liveAfter(2, f.recounter.quorum(), nil)
+		n.await("confirmed", confirmTime, n.relays[:1], confirms(key))
+		nearest := names(n.Directory().After(relay(0), directory.Relay))
 		n.Net.Partition(func(a, b string) bool {
 			return a == nearest[0] || a == nearest[1] || b == nearest[0] || b == nearest[1]
 		})
-		for _, limit := range []time.Duration{2 * lateAfter, lateAfter / 4} {
+		for _, limit := range []time.Duration{800 * time.Millisecond, 100 * time.Millisecond} {
 			if began := time.Now(); !confirms(key)(f) || time.Since(began) > limit {
 				t.Errorf("it is not confirmed within %v", limit)
 			}
@@ -79,10 +85,8 @@ func TestARecountPassesSilentNeighbours(t *testing.T) {
 	})
 }
 
-func copiesOf(f *Feed, key Key) Copies { return f.Recount().CopiesOf(context.Background(), key) }
-
 func confirms(key Key) func(*Feed) bool {
-	return func(f *Feed) bool { return copiesOf(f, key) == Enough }
+	return func(f *Feed) bool { return f.Heartbeat.Ask().Confirms(context.Background(), key.Short()) }
 }
 
 // keepEverywhere gives each relay entries that are in no block, so that none gets them back.
@@ -98,13 +102,13 @@ func (n *testNet) keepEverywhere(name string, count int) (keys []Key) {
 	return keys
 }
 
-func TestARecountThatWaitsForAnOpenCallHasTimeForItsOwn(t *testing.T) {
+func TestARoundThatWaitsForAnOpenCallHasTimeForItsOwn(t *testing.T) {
 	simulate(t, 3, 1, func(n *testNet) {
 		n.Net.Delay = 500 * time.Millisecond
 		n.boot()
 		key, f := n.keepEverywhere("head", 1)[0], n.feed(relay(0))
 		n.await("confirmed", time.Minute, n.relays[:1], confirms(key))
-		f.Recount()
+		f.Heartbeat.Ask()
 		if time.Sleep(100 * time.Millisecond); !confirms(key)(f) {
 			t.Error("it is not confirmed, though each neighbour answers in a second")
 		}
@@ -114,24 +118,24 @@ func TestARecountThatWaitsForAnOpenCallHasTimeForItsOwn(t *testing.T) {
 func TestOldEntriesAreConfirmedOnceAWipedNeighbourHasThemAgain(t *testing.T) {
 	simulate(t, 3, 1, func(n *testNet) {
 		n.boot()
-		keys := n.keepEverywhere("head", 2*latestAsked)
+		keys := n.keepEverywhere("head", 128)
 		n.wipe(relay(1))
 		for range 10 {
-			if time.Sleep(surveyPause); confirms(keys[0])(n.feed(relay(0))) {
+			if time.Sleep(2 * time.Second); confirms(keys[0])(n.feed(relay(0))) {
 				t.Fatal("it is confirmed without the neighbour")
 			}
 		}
-		n.keepEverywhere("head", 2*latestAsked)
+		n.keepEverywhere("head", 128)
 		n.await("the oldest is confirmed", time.Minute, n.relays[:1], confirms(keys[0]))
 	})
 }
 
-// handInEvery begins recounts at a steady pace, as independent clients do. It returns the calls that a second of that takes, and the longest wait.
+// handInEvery begins rounds at a steady pace, as independent clients do. It returns the calls that a second of that takes, and the longest wait.
 func (n *testNet) handInEvery(gap time.Duration) (callsPerSecond int, longest time.Duration) {
 	const span = 10 * time.Second
 	n.boot()
 	key, f := n.keepEverywhere("head", 1)[0], n.feed(relay(0))
-	n.await("confirmed", 2*surveyPause, n.relays[:1], confirms(key))
+	n.await("confirmed", confirmTime, n.relays[:1], confirms(key))
 	var handIns sync.WaitGroup
 	for range 2 { // The first span uses up the burst.
 		n.mu.Lock()
@@ -153,18 +157,10 @@ func (n *testNet) handInEvery(gap time.Duration) (callsPerSecond int, longest ti
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return n.calls[string(StillHolds)] / int(span.Seconds()), longest
+	return n.calls[string(heartbeat.Beat)] / int(span.Seconds()), longest
 }
 
-func TestHandInsOfAnOrdinaryRelayShareTheirRecounts(t *testing.T) {
-	simulate(t, 3, 1, func(n *testNet) {
-		if calls, longest := n.handInEvery(25 * time.Millisecond); calls > 2*9 || longest > 150*time.Millisecond {
-			t.Errorf("40 hand-ins a second take %d calls to two neighbours, and one waits %v", calls, longest)
-		}
-	})
-}
-
-func TestManyHandInsDoNotPileUpBehindARecount(t *testing.T) {
+func TestManyHandInsDoNotPileUpBehindARound(t *testing.T) {
 	simulate(t, 3, 1, func(n *testNet) {
 		if calls, longest := n.handInEvery(time.Millisecond); calls > 2*55 || longest > 30*time.Millisecond {
 			t.Errorf("1,000 hand-ins a second take %d calls to two neighbours, and one waits %v", calls, longest)
