@@ -33,7 +33,8 @@ const (
 type neighbour struct {
 	name string
 	holding
-	cursor Cursor
+	cursor  Cursor
+	hasMore bool
 	// Its word is the answer to a question that was put at asked, in the round heard. Without conn it is void.
 	asked time.Time
 	heard uint64
@@ -181,7 +182,7 @@ func (h *Heartbeat) choose() {
 // lags reports whether a neighbour's whole list is much shorter than this relay's, as with a new or small disk.
 func (h *Heartbeat) lags(n *neighbour) bool {
 	const slack = 16
-	return n.bit != 0 && n.moreAt.IsZero() && n.keys+slack < h.own.size()*7/8
+	return n.bit != 0 && !n.hasMore && n.keys+slack < h.own.size()*7/8
 }
 
 // advance wakes those who wait. It needs h.mu.
@@ -203,16 +204,17 @@ func (h *Heartbeat) call(ctx context.Context, n *neighbour, round uint64) {
 	before := n.keys
 	n.calling, n.tried = time.Time{}, round
 	if err != nil || !h.take(n, q, a) {
-		n.conn, n.down = nil, time.Now()
+		n.conn, n.down, n.hasMore = nil, time.Now(), false
 		h.choose()
 		h.due.Raise()
 		return
 	}
 	n.asked, n.heard, n.conn, n.answeredIn, n.down = asked, round, conn, h.latest, time.Time{}
-	if a.More && (a.Reset || n.keys > before) { // Resting as long as the call took leaves half of a slow link free.
+	n.hasMore = a.More && (a.Reset || n.keys > before)
+	if n.hasMore { // Resting as long as the call took leaves half of a slow link free.
 		n.moreAt = time.Now().Add(time.Since(asked))
 	}
-	if round < h.latest || a.More {
+	if round < h.latest || n.hasMore {
 		h.due.Raise()
 	}
 	h.advance()
@@ -239,6 +241,6 @@ func (h *Heartbeat) take(n *neighbour, q Question, a Answer) bool {
 // forget drops a neighbour's list. It needs h.mu.
 func (h *Heartbeat) forget(n *neighbour) {
 	h.holders.release(&n.holding)
-	n.cursor, n.conn = Cursor{}, nil
+	n.cursor, n.conn, n.hasMore = Cursor{}, nil, false
 	h.vouching = slices.DeleteFunc(h.vouching, func(other *neighbour) bool { return other == n })
 }
