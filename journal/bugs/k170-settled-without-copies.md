@@ -6,7 +6,7 @@
 
 **Cause.** `settle` (feed/settle.go) marked a head once, and the door read the mark as a present fact.
 
-**Fix.** A hand-in with a settled head waits for a [recount](../../docs/feeds.md#settling) (feed/recount.go), which asks the neighbours only for their tenure.
+**Fix.** A hand-in with a settled head waits for a recount (feed/recount.go), which asks the neighbours only for their tenure.
 What each has confirmed comes from the settler's own calls, and from a slow survey in the background (feed/inventory.go). With too few copies the head is sealed and goes up. With too few answers it gets `retry`.
 Custody and the mix no longer let go of a head for its mark alone. Every other dummy parcel begins a recount too, so that a parcel with a recount is no proof of a new head.
 

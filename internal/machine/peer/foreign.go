@@ -9,7 +9,7 @@ import (
 
 const (
 	// protocol is the ALPN name, and the version of the framing and of the methods.
-	protocol = "treepollen/4"
+	protocol = "treepollen/5"
 	// commonName is an ALPN name that every release accepts. It is offered only to finish the handshake.
 	// That proves who lacks the protocol, so no stranger can make a node believe that of its peers.
 	commonName = "treepollen/1"
