@@ -1,11 +1,15 @@
 package sim_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/machine/blobs"
+	"keelstone.example/treepollen/internal/machine/host"
+	"keelstone.example/treepollen/internal/rig/sim"
 	"keelstone.example/treepollen/internal/rig/simlog"
 	"keelstone.example/treepollen/internal/shared/api"
 )
@@ -13,6 +17,7 @@ import (
 // matureWorld has a head in a page and a settled one, which its first relay acknowledges with no wait.
 func matureWorld(t *testing.T) (*world, []head.Head) {
 	w, log, paged := pagedWorld(t, 8, simlog.Tiles, func(w *world) { w.Net.Delay = 40 * time.Millisecond })
+	w.Traffic(w.relays[3:], 60)
 	heads := []head.Head{paged[0], w.Open(log.Head().Note)}
 	w.Within(10*time.Minute, "the heads end at the door", func() bool { return w.isAnsweredAtOnce(w.relays[0], heads) })
 	return w, heads
@@ -68,16 +73,20 @@ func TestAPublicHeadThatNeighboursHaveLostIsSealedAndGoesUp(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		w, heads := matureWorld(t)
 		door := w.relays[0]
-		w.stallPages(door, time.Hour)
+		w.Prepare = func(env *host.Env) { env.Pages = noRoom{blobs.In(env.Store)} }
 		for _, name := range w.relays[1:] {
 			w.wipe(name)
 		}
-		mixed := w.mixed(door)
-		for w.HandIn(door, w.NewClient(), heads[0]).Status != api.Durable {
-			time.Sleep(100 * time.Millisecond)
+		w.Within(time.Minute, "the others are back", sim.Every(w.relays[1:], func(name string) bool { return w.Node(name).Relay.Ready() }))
+		receipts := w.counted(door, "treepollen_mix_receipts_total")
+		if got := w.HandIn(door, w.NewClient(), heads[0]).Status; got != api.Durable {
+			t.Fatalf("it gets %q", got)
 		}
-		if holders := w.pageHolders(heads[0], w.relays); len(holders) < 4 && w.mixed(door) == mixed {
-			t.Errorf("it is durable without a seal, though only %v have it", holders)
-		}
+		w.Within(time.Minute, "it has a receipt", func() bool { return w.counted(door, "treepollen_mix_receipts_total") > receipts })
 	})
 }
+
+// noRoom is a disk that takes no page.
+type noRoom struct{ blobs.Store }
+
+func (noRoom) Put(string, []byte) error { return errors.New("no room") }
