@@ -26,7 +26,7 @@ func main() {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
-	root.AddCommand(newRunCommand(), newCheckCommand(), newPlanCommand(), newNodeCommand())
+	root.AddCommand(newRunCommand(), newBindCommand(), newCheckCommand(), newPlanCommand(), newNodeCommand())
 	err := root.ExecuteContext(ctx)
 	if errors.Is(err, errFailed) {
 		os.Exit(1)

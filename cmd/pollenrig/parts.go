@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"path/filepath"
@@ -20,6 +21,8 @@ const (
 	maxDrivers = 64
 	// The warm-up begins when the nodes have had this long to start.
 	startTime, startTimePerNode = 5 * time.Second, 30 * time.Millisecond
+	// A history adds the time to bind its newest pages, and to give each node its links.
+	historyTime, historyTimePerNode = 10 * time.Second, 100 * time.Millisecond
 	// nodesNice lets the drivers go first. Real clients and logs do not slow down when nodes are busy.
 	nodesNice = 5
 )
@@ -27,7 +30,15 @@ const (
 // runInParts runs each driver, and the nodes, as a machine of its own on this one.
 func (f *runFlags) runInParts(cmd *cobra.Command, path string, config run.Config) error {
 	host := config.Plan.Machines[0].Host
-	start := time.Now().Add(startTime + time.Duration(len(config.Plan.Nodes))*startTimePerNode)
+	ahead := startTime + time.Duration(len(config.Plan.Nodes))*startTimePerNode
+	if config.Plan.Scenario.Network.History.Duration > 0 {
+		config.Stores = cmp.Or(config.Stores, filepath.Join(config.Data, "history"))
+		if err := run.Bind(config, time.Now()); err != nil {
+			return err
+		}
+		ahead += historyTime + time.Duration(len(config.Plan.Nodes))*historyTimePerNode
+	}
+	start := time.Now().Add(ahead)
 	parts, ctx := errgroup.WithContext(cmd.Context())
 	for index := range f.drivers + 1 {
 		part := procs.Command{
@@ -36,10 +47,13 @@ func (f *runFlags) runInParts(cmd *cobra.Command, path string, config run.Config
 				"run", "--machines=" + strings.Repeat("driver="+host+",", f.drivers) + host, fmt.Sprint("--index=", index),
 				fmt.Sprint("--start=", start.Unix()), fmt.Sprint("--seed=", config.Plan.Scenario.Seed),
 				fmt.Sprint("--first-port=", f.firstPort), fmt.Sprint("--whole-settle=", f.wholeSettle), "--product=" + config.Product,
-				"--data=" + config.Data, "--out=" + filepath.Join(config.Out, fmt.Sprint(index)),
+				"--stores=" + config.Stores, "--data=" + config.Data, "--out=" + filepath.Join(config.Out, fmt.Sprint(index)),
 			},
 			// With more threads, a driver spends more on looking for work than on the work.
 			Env: []string{fmt.Sprint("GOMAXPROCS=", max(2, runtime.GOMAXPROCS(0)/2/f.drivers))},
+		}
+		if index == 0 {
+			part.Args = append(part.Args, "--cpu-profile="+f.profile)
 		}
 		for _, at := range f.profileAt {
 			part.Args = append(part.Args, fmt.Sprint("--profile-at=", at))

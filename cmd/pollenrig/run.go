@@ -24,6 +24,7 @@ type runFlags struct {
 	index, drivers                      int
 	start                               int64
 	data, out, product, stores, profile string
+	task                                string
 	profileAt                           []time.Duration
 	ownCores, wholeSettle               bool
 }
@@ -57,11 +58,12 @@ A machine without clients may be stopped, and given the same command again.`,
 	flags.StringVar(&f.out, "out", "", "folder for the record (default: temporary, kept on failure)")
 	flags.StringVar(&f.product, "product", "", "a treepollen binary to run the nodes with (default: the daemon built into the rig)")
 	flags.StringVar(&f.stores, "stores", "", "folder that keeps the almanac's pages of the scenario's history for later runs; put it on the file system of --data")
-	flags.StringVar(&f.profile, "cpu-profile", "", "file for a CPU profile of this process")
+	flags.StringVar(&f.profile, "cpu-profile", "", "file for a CPU profile of this process, or with --drivers of the first driver's clients")
 	flags.DurationSliceVar(&f.profileAt, "profile-at", nil, "moments of the duration from which the nodes numbered 1, 10 and 100 leave 10 s of CPU profile in --out")
 	flags.BoolVar(&f.ownCores, "own-cores", false, "give each target of malicious relays, and the clients, cores that nothing else of the run uses")
 	flags.BoolVar(&f.wholeSettle, "whole-settle", false, "take all of the settling time, even if nothing is left to wait for")
-	cmd.MarkFlagsMutuallyExclusive("stores", "machines", "drivers")
+	flags.StringVar(&f.task, "task", "", "a driver sets this for its own processes")
+	must.Do(flags.MarkHidden("task"))
 	cmd.MarkFlagsRequiredTogether("machines", "index", "start")
 	cmd.MarkFlagsMutuallyExclusive("drivers", "machines")
 	cmd.MarkFlagsMutuallyExclusive("drivers", "own-cores")
@@ -74,7 +76,10 @@ func (f *runFlags) run(cmd *cobra.Command, path string) error {
 		return err
 	}
 	debug.SetGCPercent(400) // the clients' heap is small, and each collection delays their schedule
-	if f.profile != "" {
+	if f.task != "" {
+		return run.RunTask(cmd.Context(), config, f.task, cmd.InOrStdin(), cmd.OutOrStdout())
+	}
+	if f.profile != "" && f.drivers == 0 {
 		file, err := os.Create(f.profile)
 		if err != nil {
 			return fmt.Errorf("--cpu-profile: %w", err)
@@ -110,7 +115,7 @@ func (f *runFlags) run(cmd *cobra.Command, path string) error {
 
 func (f *runFlags) configure(cmd *cobra.Command, path string) (config run.Config, err error) {
 	config = run.Config{
-		Machine: f.index, Data: f.data, Out: f.out, Stores: f.stores, OwnCores: f.ownCores, WholeSettle: f.wholeSettle, ProfileAt: f.profileAt,
+		Args: os.Args[1:], Machine: f.index, Data: f.data, Out: f.out, Stores: f.stores, OwnCores: f.ownCores, WholeSettle: f.wholeSettle, ProfileAt: f.profileAt,
 		Log: slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil)),
 	}
 	if config.Plan, err = f.plan(cmd, path); err != nil {

@@ -33,6 +33,7 @@ type Config struct {
 	Almanac *past.Almanac // if set, what the nodes start with
 	Out     string        // receives the end of each node's log
 	Epoch   time.Time     // of the simulated logs
+	Began   time.Time     // the run, if that was after Epoch
 	Rig     string        // the pollenrig binary
 	Product string        // if set, the treepollen binary, for every node that needs nothing rigged
 	// OwnCores keeps the targets of malicious relays, and this process, from sharing a core.

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -118,7 +119,7 @@ func (n *node) writeMalice(config Config) (path string, err error) {
 	malice := rigged.Malice{
 		Behave: n.Malicious.Behave, Targets: n.Malicious.Targets,
 		ForgedRate: n.Malicious.ForgedRate, ReplayRate: n.Malicious.ReplayRate,
-		Record: config.Out, Report: n.floodsFile(), From: config.Epoch.Add(config.Plan.Scenario.Warmup.Duration),
+		Record: config.Out, Report: n.floodsFile(), From: cmp.Or(config.Began, config.Epoch).Add(config.Plan.Scenario.Warmup.Duration),
 	}
 	for _, ally := range config.Plan.Nodes {
 		if ally.Malicious != nil {

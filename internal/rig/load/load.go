@@ -200,12 +200,6 @@ func (c *Clients) Someone(random *rand.Rand) netip.Addr {
 	return netip.AddrFrom4(raw)
 }
 
-// IsMine reports whether the i-th of some chores falls to this driver.
-func (c *Clients) IsMine(i int) bool {
-	drivers := c.config.Plan.Drivers
-	return drivers[i%len(drivers)] == c.config.Machine
-}
-
 func (c *Clients) relayOf(n *plan.Node) *relay {
 	return c.relays[slices.Index(c.config.Plan.Relays(), n)]
 }

@@ -38,6 +38,11 @@ func (w *watcher) get(ctx context.Context, path string, query url.Values) ([]byt
 	if err != nil {
 		return nil, err
 	}
+	if query.Has("size") {
+		w.lookUps.Add(1)
+	} else {
+		w.polls.Add(1)
+	}
 	request.URL.RawQuery = query.Encode()
 	response, err := w.client.Do(request)
 	if err != nil {

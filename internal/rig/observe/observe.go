@@ -11,6 +11,7 @@ import (
 	"context"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"keelstone.example/treepollen/internal/rig/record"
@@ -30,6 +31,8 @@ type Config struct {
 	Auditors []string
 	// Lookups are the auditors through which Find looks.
 	Lookups []record.Node
+	// LookUpFrom, if set, puts off the look-ups of Find, so that the nodes' costs until then are without them.
+	LookUpFrom time.Time
 	// AwaitsVerdicts has Find go on while a head is unresolved, since no feed tells when that ends.
 	AwaitsVerdicts bool
 	// Window is set if heads are folded. Find then looks a few times in each, and Sweep asks for the roots of the heads that are gone.
@@ -45,6 +48,8 @@ type Observer struct {
 	client   *http.Client
 	watchers []*watcher
 	finder   finder
+
+	polls, lookUps atomic.Int64
 
 	mu      sync.Mutex
 	watched []string
@@ -85,10 +90,17 @@ func (o *Observer) Watch(head []byte) {
 	o.watched, o.victims[signedPart(string(head))] = append(o.watched, placeOf(head)), true
 }
 
+// Requests counts those to nodes so far: for their lists and status, and for the heads of one size.
+func (o *Observer) Requests() (polls, lookUps int64) { return o.polls.Load(), o.lookUps.Load() }
+
 // Run polls until ctx ends.
 func (o *Observer) Run(ctx context.Context) {
 	var all sync.WaitGroup
-	all.Go(func() { o.finder.run(ctx) })
+	all.Go(func() {
+		if sleepUntil(ctx, o.config.LookUpFrom) {
+			o.finder.run(ctx)
+		}
+	})
 	for i, w := range o.watchers {
 		offset := w.every * time.Duration(i) / time.Duration(len(o.watchers))
 		all.Go(func() {

@@ -39,6 +39,18 @@ func Read(dirs ...string) (*Record, error) {
 	return all, nil
 }
 
+// Files returns the contents of the record files in a folder, for Decode.
+func Files(dir string) (files [][]byte, err error) {
+	entries, err := os.ReadDir(dir)
+	for _, entry := range entries {
+		if strings.HasSuffix(entry.Name(), suffix) {
+			file, readErr := os.ReadFile(filepath.Join(dir, entry.Name()))
+			files, err = append(files, file), errors.Join(err, readErr)
+		}
+	}
+	return files, err
+}
+
 func (r *Record) readFile(path string) error {
 	file, err := os.Open(path)
 	if err != nil {

@@ -13,11 +13,18 @@ type Spent struct {
 	CPU         time.Duration `json:"cpu"`
 	ClientBytes int64         `json:"client_bytes"` // both ways
 	LogRequests int64         `json:"log_requests"`
+	// Polls and LookUps are the observer's requests to nodes.
+	Polls   int64 `json:"polls"`
+	LookUps int64 `json:"look_ups"`
 }
 
 // Add adds a multiple of more to s.
 func (s *Spent) Add(times int64, more Spent) {
-	*s = Spent{s.CPU + time.Duration(times)*more.CPU, s.ClientBytes + times*more.ClientBytes, s.LogRequests + times*more.LogRequests}
+	s.CPU += time.Duration(times) * more.CPU
+	s.ClientBytes += times * more.ClientBytes
+	s.LogRequests += times * more.LogRequests
+	s.Polls += times * more.Polls
+	s.LookUps += times * more.LookUps
 }
 
 // Cost is what all honest nodes together spent for each acknowledged hand-in.
@@ -29,6 +36,9 @@ type Cost struct {
 	DiskBytes   float64 `json:"disk_bytes"`
 	ClientBytes float64 `json:"client_bytes"`
 	LogRequests float64 `json:"log_requests"`
+	// Polls and LookUps are the checker's requests. The nodes' work for them is in the figures above.
+	Polls   float64 `json:"polls"`
+	LookUps float64 `json:"look_ups"`
 	// Uncounted is how many nodes are missing from the Counters.
 	Uncounted int `json:"uncounted"`
 }
@@ -55,6 +65,7 @@ func costOf(whole Part, acknowledged int64) (c Cost) {
 	c.AuditorCPU = time.Duration(each * cores[record.Auditor] * float64(duration))
 	c.RigCPU = whole.Spent.CPU / time.Duration(acknowledged)
 	c.ClientBytes, c.LogRequests = each*float64(whole.Spent.ClientBytes), each*float64(whole.Spent.LogRequests)
+	c.Polls, c.LookUps = each*float64(whole.Spent.Polls), each*float64(whole.Spent.LookUps)
 	return c
 }
 

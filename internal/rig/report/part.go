@@ -34,6 +34,7 @@ type Part struct {
 
 	FollowOneIn uint32              `json:"follow_one_in"`
 	Fates       load.Fates          `json:"fates"`
+	Epoch       time.Time           `json:"epoch"` // of the logs
 	Until       time.Time           `json:"until"` // the end of the duration
 	Machine     int                 `json:"machine"`
 	Usage       []fleet.Usage       `json:"usage"`

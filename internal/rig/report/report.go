@@ -126,6 +126,9 @@ func merge(parts map[int]Part) (whole Part, err error) {
 		if !part.Until.Equal(whole.Until) || part.Scenario.Seed != whole.Scenario.Seed {
 			return whole, fmt.Errorf("machines %d and %d are from different runs", whole.Machine, machine)
 		}
+		if !part.Epoch.Equal(whole.Epoch) {
+			return whole, fmt.Errorf("machines %d and %d had different logs: their --stores were not bound with one --epoch", whole.Machine, machine)
+		}
 		whole.Usage = append(whole.Usage, part.Usage...)
 		whole.Hosts, whole.Rig = append(whole.Hosts, part.Hosts...), append(whole.Rig, part.Rig...)
 		whole.Limits.RoundTrip = max(whole.Limits.RoundTrip, part.Limits.RoundTrip)

@@ -31,6 +31,7 @@ func (r *Report) Text(brief bool) string {
 	r.writeCensus(&b)
 	if r.HandIns.Acknowledged > 0 {
 		fmt.Fprintln(&b, r.Cost)
+		fmt.Fprintf(&b, "  with the nodes' work for %.3f polls and %.3f look-ups of the checker\n", r.Cost.Polls, r.Cost.LookUps)
 	}
 	for _, u := range r.Nodes {
 		for _, kind := range slices.Sorted(maps.Keys(u.Floods)) {

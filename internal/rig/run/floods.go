@@ -25,7 +25,7 @@ const (
 func (m *machine) startFloods(c *crew) {
 	for _, f := range m.Plan.Floods {
 		for i := range f.Addresses {
-			if m.clients.IsMine(i) {
+			if m.isMine(i) {
 				c.start(func(ctx context.Context) { m.flood(ctx, f, i) })
 			}
 		}

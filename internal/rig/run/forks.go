@@ -70,11 +70,16 @@ func (m *machine) forge(f plan.Fork) forgery {
 	return forkedAt(min(size, sim.SizeAt(m.zero.Add(f.At-mirrored)))-few(size), size)
 }
 
-func (m *machine) startForks(c *crew) {
+func (m *machine) startLogChanges(c *crew) {
 	for _, f := range m.Plan.Forks {
-		if f.Log.Machine == m.Machine && plan.ChangesLog(f.Shape) {
+		if f.Log.Machine == m.Machine && plan.ChangesLog(f.Shape) && m.servesLogs() {
 			c.start(func(ctx context.Context) { m.changeLog(ctx, f) })
 		}
+	}
+}
+
+func (m *machine) startForks(c *crew) {
+	for _, f := range m.Plan.Forks {
 		if f.Machine == m.Machine && time.Until(m.zero.Add(f.At)) > -time.Second {
 			c.start(func(ctx context.Context) { m.playVictim(ctx, c, f) })
 		} else {

@@ -13,12 +13,16 @@ import (
 	"sync"
 	"time"
 
+	"github.com/gofrs/flock"
+
 	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/host"
 	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/relay/library"
 	"keelstone.example/treepollen/internal/rig/past"
 	"keelstone.example/treepollen/internal/rig/plan"
+	"keelstone.example/treepollen/internal/rig/scenario"
+	"keelstone.example/treepollen/internal/rig/simlog"
 )
 
 const (
@@ -34,20 +38,17 @@ type history struct {
 }
 
 // readPast takes the logs' epoch from the saved pages, if there are any.
-func (m *machine) readPast() error {
-	s := m.Plan.Scenario
-	m.past = history{fmt.Sprintf("seed %d, logs %+v", s.Seed, s.AllLogs()), m.epoch}
-	switch {
-	case m.Stores == "":
-		return nil
-	case !m.alone() || len(s.Malicious) > 0:
-		return errors.New("--stores needs a run without --machines, --drivers or malicious relays")
-	case s.Network.History.Duration == 0:
-		return errors.New("--stores needs a scenario with network.history")
+func readPast(s *scenario.Scenario, stores string, epoch time.Time) (history, error) {
+	wanted := history{fmt.Sprintf("seed %d, logs %+v", s.Seed, s.AllLogs()), epoch}
+	if stores == "" {
+		return wanted, nil
 	}
-	path := filepath.Join(m.Stores, pastFile)
-	if entries, err := os.ReadDir(m.Stores); errors.Is(err, fs.ErrNotExist) || err == nil && len(entries) == 0 {
-		return errors.Join(os.MkdirAll(m.Stores, 0o750), os.WriteFile(path, must.Get(json.Marshal(m.past)), 0o600))
+	if s.Network.History.Duration == 0 {
+		return wanted, errors.New("--stores needs a scenario with network.history")
+	}
+	path := filepath.Join(stores, pastFile)
+	if entries, err := os.ReadDir(stores); errors.Is(err, fs.ErrNotExist) || err == nil && len(entries) == 0 {
+		return wanted, errors.Join(os.MkdirAll(stores, 0o750), os.WriteFile(path, must.Get(json.Marshal(wanted)), 0o600))
 	}
 	var saved history
 	data, err := os.ReadFile(path)
@@ -55,27 +56,43 @@ func (m *machine) readPast() error {
 		err = json.Unmarshal(data, &saved)
 	}
 	if err != nil {
-		return fmt.Errorf("%s is neither empty nor a folder of saved pages: %w", m.Stores, err)
+		return wanted, fmt.Errorf("%s is neither empty nor a folder of saved pages: %w", stores, err)
 	}
-	if saved.Logs != m.past.Logs {
-		return fmt.Errorf("the pages in %s are of other logs: %s", m.Stores, saved.Logs)
+	if saved.Logs != wanted.Logs {
+		return wanted, fmt.Errorf("the pages in %s are of other logs: %s", stores, saved.Logs)
 	}
-	m.past = saved
-	return nil
+	return saved, nil
+}
+
+// Bind fills config.Stores with the scenario's history, so that runs need add only what the logs have signed since.
+// If the folder is new, epoch becomes that of its logs. All machines of a run must have the same.
+func Bind(config Config, epoch time.Time) (err error) {
+	m := &machine{Config: config, logs: map[*plan.Log]*simlog.Log{}}
+	if m.past, err = readPast(m.Plan.Scenario, m.Stores, epoch); err != nil {
+		return err
+	}
+	m.simulateLogs()
+	_, err = m.bindUntil(time.Now().Add(-pastEnds))
+	return err
 }
 
 // bindPast returns nil for a scenario without a history, and on a machine without nodes.
-func (m *machine) bindPast(ctx context.Context) (a *past.Almanac, err error) {
-	network, now := m.Plan.Scenario.Network, time.Now()
-	if network.History.Duration == 0 || !slices.ContainsFunc(m.Plan.Nodes, func(n *plan.Node) bool { return n.Machine == m.Machine }) {
-		return a, nil
+func (m *machine) bindPast(ctx context.Context) (*past.Almanac, error) {
+	if m.Plan.Scenario.Network.History.Duration == 0 || !slices.ContainsFunc(m.Plan.Nodes, func(n *plan.Node) bool { return n.Machine == m.Machine }) {
+		return nil, nil
 	}
-	if !m.alone() {
-		now = m.Start.Add(-pastEnds)
-		if !clock.Sleep(ctx, time.Until(now)) {
-			return nil, context.Cause(ctx)
-		}
+	if m.alone() {
+		return m.bindUntil(time.Now())
 	}
+	end := m.Start.Add(-pastEnds)
+	if !clock.Sleep(ctx, time.Until(end)) {
+		return nil, context.Cause(ctx)
+	}
+	return m.bindUntil(end)
+}
+
+func (m *machine) bindUntil(now time.Time) (a *past.Almanac, err error) {
+	network, began := m.Plan.Scenario.Network, time.Now()
 	config := past.Config{
 		Folder: cmp.Or(m.Stores, filepath.Join(m.Data, "history")), Logs: m.Plan.LastEdition().Directory.Logs(),
 		From: now.Add(-network.History.Duration), To: now,
@@ -87,7 +104,13 @@ func (m *machine) bindPast(ctx context.Context) (a *past.Almanac, err error) {
 			config.Sims = append(config.Sims, m.logs[l])
 		}
 	}
-	if a, err = past.Bind(config); err == nil && m.alone() { // That may have taken minutes, in which the logs went on.
+	lock := flock.New(filepath.Join(config.Folder, "lock")) // Parts on one machine may share the folder.
+	if err := errors.Join(os.MkdirAll(config.Folder, 0o750), lock.Lock()); err != nil {
+		return nil, err
+	}
+	defer lock.Close()
+	a, err = past.Bind(config)
+	if err == nil && m.task == allTasks { // That may have taken minutes, in which the logs went on.
 		config.To = time.Now()
 		a, err = past.Bind(config)
 	}
@@ -96,7 +119,7 @@ func (m *machine) bindPast(ctx context.Context) (a *past.Almanac, err error) {
 		for _, label := range a.Pages() {
 			heads, bytes = heads+int64(label.Heads), bytes+label.Bytes
 		}
-		m.Log.Info("the history is bound", "heads", heads, "mib", bytes>>20, "after", time.Since(now).Round(time.Millisecond))
+		m.Log.Info("the history is bound", "heads", heads, "mib", bytes>>20, "after", time.Since(began).Round(time.Millisecond))
 	}
 	return a, err
 }

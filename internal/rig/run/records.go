@@ -23,7 +23,7 @@ import (
 
 func (m *machine) openRecords() error {
 	count := 1
-	if m.isDriver() {
+	if m.isDriver() && (m.task == allTasks || m.task == clientsTask) {
 		count += int(m.Plan.Scenario.Load.PeakRate()) / len(m.Plan.Drivers) / load.RatePerRecord
 	}
 	for range count {

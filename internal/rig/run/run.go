@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -43,6 +42,7 @@ type Config struct {
 	Out     string    // for the record
 	Stores  string    // if set, keeps the pages of the scenario's history, for later runs
 	Rig     string    // the pollenrig binary
+	Args    []string  // with which Rig was started, beginning with "run"
 	Product string    // the treepollen binary, if nodes are to run that
 	// WholeSettle keeps the run going even if nothing is left to wait for.
 	WholeSettle bool
@@ -55,6 +55,7 @@ type Config struct {
 
 type machine struct {
 	Config
+	task     string    // of this process
 	epoch    time.Time // when the run began
 	past     history
 	zero     time.Time // the end of the warm-up
@@ -65,6 +66,9 @@ type machine struct {
 	part     report.Part
 	suspects suspects
 	askers   []*askers
+	measured measured
+	// watch is set at a driver, and observer in the process that observes.
+	watch    atomic.Pointer[watch]
 	observer atomic.Pointer[observe.Observer]
 
 	acknowledgements acknowledgements
@@ -74,25 +78,42 @@ type machine struct {
 	earlyEnd atomic.Pointer[time.Time]
 }
 
+func newMachine(config Config, task string) (*machine, error) {
+	m := &machine{Config: config, task: task, epoch: config.Start, logs: map[*plan.Log]*simlog.Log{}, part: report.NewPart(config.Plan, config.Machine)}
+	if m.alone() {
+		m.epoch, m.task = time.Now(), allTasks
+	}
+	var err error
+	if m.past, err = readPast(m.Plan.Scenario, m.Stores, m.epoch); err != nil {
+		return nil, err
+	}
+	m.part.Epoch = m.past.Epoch
+	m.simulateLogs()
+	return m, m.openRecords()
+}
+
 // Run returns an error only if the part could not be carried out. What the record shows is for
 // package report to say.
-func Run(ctx context.Context, config Config) (err error) {
-	m := &machine{Config: config, epoch: config.Start, logs: map[*plan.Log]*simlog.Log{}, part: report.NewPart(config.Plan, config.Machine)}
-	if m.alone() {
-		m.epoch = time.Now()
-	}
-	if err := m.readPast(); err != nil {
-		return err
-	}
-	if err := errors.Join(os.MkdirAll(m.Out, 0o750), m.openRecords()); err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, m.closeRecords()) }()
-	stopLogs, err := m.serveLogs(ctx)
+func Run(ctx context.Context, config Config) error {
+	m, err := newMachine(config, clientsTask)
 	if err != nil {
 		return err
 	}
-	defer stopLogs()
+	logs, err := m.startLogs(ctx)
+	if err == nil {
+		err = m.runNodes(ctx)
+		if logs != nil {
+			err = errors.Join(err, m.finish(ctx, logs, time.Now()))
+		}
+	}
+	if err = errors.Join(err, m.closeRecords()); err != nil {
+		return err
+	}
+	m.part.Spent, m.part.Rig, m.part.Forgers = m.measured.Spent, m.measured.Rig, m.measured.Forgers
+	return m.part.Write(m.Out)
+}
+
+func (m *machine) runNodes(ctx context.Context) error {
 	almanac, err := m.bindPast(ctx)
 	if err != nil {
 		return err
@@ -100,7 +121,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	m.declare()
 	m.fleet, err = fleet.Start(fleet.Config{
 		Plan: m.Plan, Machine: m.Machine, Data: m.Data, Almanac: almanac, Out: m.Out,
-		Epoch: m.past.Epoch, Rig: m.Rig, Product: m.Product, OwnCores: m.OwnCores, ProfileAt: m.ProfileAt,
+		Epoch: m.past.Epoch, Began: m.epoch, Rig: m.Rig, Product: m.Product, OwnCores: m.OwnCores, ProfileAt: m.ProfileAt,
 	})
 	if err != nil {
 		return err
@@ -117,7 +138,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	if err != nil {
 		return err
 	}
-	return errors.Join(m.scanDisks(), m.part.Write(m.Out))
+	return m.scanDisks()
 }
 
 // copyTime is how long a head may be on its way to its holders.
@@ -125,6 +146,11 @@ const copyTime = 10 * time.Second
 
 func (m *machine) alone() bool    { return m.Start.IsZero() }
 func (m *machine) isDriver() bool { return slices.Contains(m.Plan.Drivers, m.Machine) }
+
+func (m *machine) servesLogs() bool { return m.task == allTasks || m.task == logsTask }
+
+// isMine reports whether the i-th of some chores falls to this driver.
+func (m *machine) isMine(i int) bool { return m.Plan.Drivers[i%len(m.Plan.Drivers)] == m.Machine }
 
 // leads is true of one machine, which does what must be done only once.
 func (m *machine) leads() bool { return m.Plan.Drivers[0] == m.Machine }
@@ -179,25 +205,23 @@ func (c *crew) stop() {
 func (m *machine) play(ctx context.Context) error {
 	m.clients = load.New(load.Config{Plan: m.Plan, Machine: m.Machine, Logs: m.logs, Records: m.records, Zero: m.zero, Acknowledged: m.acknowledged})
 	defer m.clients.Close()
-	var spent report.Spent
+	stage := newCrew(ctx)
+	measure := m.startMeasuring(stage)
 	var host timeline.Machine
-	var rig []timeline.Process
 	var roundTrip time.Duration
 	defer func() {
-		m.part.Spent, m.part.Hosts, m.part.Rig, m.part.Limits.RoundTrip = spent, []timeline.Machine{host}, rig, roundTrip
+		stage.stop()
+		m.measured.add(measure())
+		m.part.Hosts, m.part.Limits.RoundTrip = []timeline.Machine{host}, roundTrip
 	}()
-	stage := newCrew(ctx)
-	defer stage.stop()
-	stage.start(func(ctx context.Context) { spent = m.countSpent(ctx) })
 	stage.start(func(ctx context.Context) { m.fleet.Run(ctx, m.zero) })
-	schedule, name := timeline.Cut(m.zero, m.Plan.Scenario.Duration.Duration), m.Plan.Machines[m.Machine].Host
-	stage.start(func(ctx context.Context) { host = schedule.WatchMachine(ctx, m.Machine, name) })
-	if m.isDriver() {
-		stage.start(func(ctx context.Context) { rig = append(rig, schedule.WatchSelf(ctx, "drivers", name)) })
-	}
+	stage.start(func(ctx context.Context) {
+		host = m.schedule().WatchMachine(ctx, m.Machine, m.Plan.Machines[m.Machine].Host)
+	})
 	stage.start(m.keepPulse)
 	stage.start(m.probeSuspects)
 	m.startForks(stage)
+	m.startLogChanges(stage)
 	m.startQuirks(stage)
 	if m.leads() {
 		m.startFaultRecords(stage)

@@ -4,14 +4,17 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
+	"fmt"
 	"net/http"
-	"strconv"
+	"path/filepath"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/must"
+	"keelstone.example/treepollen/internal/machine/safefile"
 	"keelstone.example/treepollen/internal/rig/plan"
 	"keelstone.example/treepollen/internal/rig/record"
 	"keelstone.example/treepollen/internal/rig/report"
@@ -25,7 +28,7 @@ const (
 
 	// No log's name has an underscore in front.
 	endPath    = "/_rig/end"
-	recordPath = "/_rig/record/"
+	recordPath = "/_rig/records"
 )
 
 // settle waits out the duration, and then the settling time or as much of it as is needed. The
@@ -78,9 +81,15 @@ func (m *machine) end() time.Time {
 	return m.zero.Add(s.Duration.Duration + s.Settle.Duration)
 }
 
+func (m *machine) endFile() string {
+	return filepath.Join(m.Out, fmt.Sprintf("machine-%d.%d.end", m.Machine, m.epoch.Unix()))
+}
+
 func (m *machine) endAt(at time.Time) {
 	if at.Before(m.end()) {
 		m.earlyEnd.Store(&at)
+		// The logs' process tells the other machines. One that is not told waits it all out.
+		_ = safefile.Replace(m.endFile(), must.Get(json.Marshal(at)), 0o600)
 		m.Log.Info("nothing is left to wait for", "ending", at.Format(time.TimeOnly))
 	}
 }
@@ -119,25 +128,23 @@ func (m *machine) readRecords(ctx context.Context) (facts *record.Record, whole 
 
 func (m *machine) mergeOtherDrivers(ctx context.Context, facts *record.Record) error {
 	var fetches errgroup.Group
-	var parts []*record.Record
-	for _, driver := range m.Plan.Drivers[1:] {
-		for i := range m.records { // all drivers have as many
-			part := new(record.Record)
-			parts = append(parts, part)
-			fetches.Go(func() error {
-				file, err := m.ask(ctx, driver, recordPath+strconv.Itoa(i))
-				if err != nil {
-					return err
-				}
-				return part.Decode(bytes.NewReader(file))
-			})
-		}
+	parts := make([]record.Record, len(m.Plan.Drivers)-1)
+	for i, driver := range m.Plan.Drivers[1:] {
+		fetches.Go(func() error {
+			body, err := m.ask(ctx, driver, recordPath)
+			var files [][]byte
+			err = errors.Join(err, json.Unmarshal(body, &files))
+			for _, file := range files {
+				err = errors.Join(err, parts[i].Decode(bytes.NewReader(file)))
+			}
+			return err
+		})
 	}
 	if err := fetches.Wait(); err != nil {
 		return err
 	}
-	for _, part := range parts {
-		facts.Merge(part)
+	for i := range parts {
+		facts.Merge(&parts[i])
 	}
 	return nil
 }
@@ -155,18 +162,15 @@ func (m *machine) ask(ctx context.Context, driver int, path string) ([]byte, err
 	return call(ctx, driverClient, http.MethodGet, m.Plan.DriverURL(driver)+path, nil)
 }
 
-// answerMachines serves what settle asks of a driver.
+// answerMachines serves what settle asks of a driver. It reads files, since several processes write them.
 func (m *machine) answerMachines(mux *http.ServeMux) {
-	mux.HandleFunc("GET "+endPath, func(w http.ResponseWriter, _ *http.Request) {
-		_, _ = w.Write(must.Get(json.Marshal(m.earlyEnd.Load()))) // the other side asks again
+	mux.HandleFunc("GET "+endPath, func(w http.ResponseWriter, r *http.Request) { http.ServeFile(w, r, m.endFile()) })
+	mux.HandleFunc("GET "+recordPath, func(w http.ResponseWriter, _ *http.Request) {
+		files, err := record.Files(m.Out)
+		if err != nil {
+			http.Error(w, err.Error(), http.StatusInternalServerError)
+			return
+		}
+		_, _ = w.Write(must.Get(json.Marshal(files))) // the other side asks again
 	})
-	for i, writer := range m.records {
-		mux.HandleFunc("GET "+recordPath+strconv.Itoa(i), func(w http.ResponseWriter, r *http.Request) {
-			if err := writer.Flush(); err != nil {
-				http.Error(w, err.Error(), http.StatusInternalServerError)
-				return
-			}
-			http.ServeFile(w, r, writer.Path())
-		})
-	}
 }

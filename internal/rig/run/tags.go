@@ -39,7 +39,7 @@ func (m *machine) handOutTags(ctx context.Context, c *crew, stream plan.Tags, se
 	for i := range int(stream.Rate * stream.For.Seconds()) {
 		at := stream.At.Duration + time.Duration(float64(i)/stream.Rate*float64(time.Second))
 		client, relay := m.clients.Someone(random), cmp.Or(stream.Relay, honest[(first+i)%len(honest)])
-		if !m.clients.IsMine(i) {
+		if !m.isMine(i) {
 			continue
 		}
 		if !m.until(ctx, at) {

@@ -275,6 +275,8 @@ type Expect struct {
 	Withholding    []string `toml:"withholding"`
 	MayReport      []string `toml:"may_report"`
 	Forgers        bool     `toml:"forgers"`
+	// LookUpLater has the checker look for acknowledged heads only after the duration, which keeps that work out of the costs.
+	LookUpLater bool `toml:"look_up_later"`
 	// Copies is how many running auditors, and as many relays, must have each old head in the end.
 	Copies int `toml:"copies"`
 	// Signatures is how many running relays must have each followed head's signature in the end, in a page or in the store.
