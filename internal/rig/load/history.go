@@ -57,7 +57,9 @@ func (h *history) draw(random *rand.Rand, now time.Time) []byte {
 		return known.note
 	}
 	note := h.sim.HeadAt(at).Note
-	slot.Store(&signedHead{serial, note})
+	if h.serialAt(now)-serial < int64(len(h.signed)) { // An older one is rare, and would push out one that is not.
+		slot.Store(&signedHead{serial, note})
+	}
 	return note
 }
 

@@ -39,6 +39,7 @@ type pool struct {
 	bytes   atomic.Int64
 	turns   *semaphore.Weighted // one for each request under way
 	waiting atomic.Int32
+	numeric atomic.Pointer[string] // the address, once it is looked up
 	refused atomic.Pointer[time.Time]
 
 	mu     sync.Mutex
@@ -112,7 +113,7 @@ func (p *pool) dial(deadline time.Time) (*conn, error) {
 	if p.tls != nil { // Its writes come in a row, so Nagle's algorithm must be off.
 		dial = dialAny
 	}
-	dialed, err := dial(p.address, deadline)
+	dialed, err := dial(p.lookUp(deadline), deadline)
 	if errors.Is(err, syscall.ECONNREFUSED) {
 		p.refused.Store(new(time.Now()))
 	}
@@ -120,6 +121,23 @@ func (p *pool) dial(deadline time.Time) (*conn, error) {
 		return nil, err
 	}
 	return newConn(dialed, p.tls, &p.bytes), nil
+}
+
+// lookUp resolves the relay's name once. One driver stands for millions of machines, and has the cores of one.
+func (p *pool) lookUp(deadline time.Time) string {
+	if known := p.numeric.Load(); known != nil {
+		return *known
+	}
+	ctx, cancel := context.WithDeadline(context.Background(), deadline)
+	defer cancel()
+	host, port, _ := net.SplitHostPort(p.address)
+	found, err := net.DefaultResolver.LookupIP(ctx, "ip4", host)
+	if err != nil {
+		return p.address
+	}
+	numeric := net.JoinHostPort(found[0].String(), port)
+	p.numeric.Store(&numeric)
+	return numeric
 }
 
 // enter waits for a turn. The queue is a semaphore and not a channel, because the garbage collector
