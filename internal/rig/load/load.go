@@ -89,14 +89,24 @@ func New(config Config) *Clients {
 	}
 	c.bad = BadHeads(c.histories[0].sim)
 	for rank, n := range planned {
-		limit := max(minConnections, min(maxConnections, siteConnections/len(config.Plan.Drivers), int(connections*c.relayOdds.share(rank))))
-		if config.Plan.Scenario.Load.NewConnections == 1 { // no proxy stands between
-			limit = max(4*minConnections, int(connections*c.relayOdds.share(rank)))
-		}
+		limit := c.connectionsTo(n, c.relayOdds.share(rank))
 		r := &relay{Node: n, pool: newPool(n.URL, limit), collecting: newPool(n.URL, limit), record: config.Records[rank%len(config.Records)]}
 		c.relays = append(c.relays, r)
 	}
 	return c
+}
+
+// connectionsTo bounds this driver's requests at a relay that has a share of the traffic.
+func (c *Clients) connectionsTo(n *plan.Node, share float64) int {
+	load, drivers := c.config.Plan.Scenario.Load, len(c.config.Plan.Drivers)
+	if load.NewConnections == 1 { // no proxy stands between
+		return max(4*minConnections, int(connections*share))
+	}
+	limit := max(minConnections, min(maxConnections, siteConnections/drivers, int(connections*share)))
+	if n.Large { // A real proxy stands beside its relay, so requests on their way there take none of its connections.
+		limit += int(load.PeakRate() * share / float64(drivers) * load.RoundTrip.Seconds())
+	}
+	return limit
 }
 
 // Run offers this driver's share of the load from the start of the warm-up until ctx ends.

@@ -208,11 +208,11 @@ func (m *machine) play(ctx context.Context) error {
 	stage := newCrew(ctx)
 	measure := m.startMeasuring(stage)
 	var host timeline.Machine
-	var roundTrip time.Duration
+	var distance time.Duration
 	defer func() {
 		stage.stop()
 		m.measured.add(measure())
-		m.part.Hosts, m.part.Limits.RoundTrip = []timeline.Machine{host}, roundTrip
+		m.part.Hosts, m.part.Limits.RoundTrip = []timeline.Machine{host}, distance
 	}()
 	stage.start(func(ctx context.Context) { m.fleet.Run(ctx, m.zero) })
 	stage.start(func(ctx context.Context) {
@@ -227,7 +227,7 @@ func (m *machine) play(ctx context.Context) error {
 		m.startFaultRecords(stage)
 		stage.start(m.issueDirectories)
 		stage.start(m.makeRollCalls)
-		stage.start(func(ctx context.Context) { roundTrip = m.longestRoundTrip(ctx) })
+		stage.start(func(ctx context.Context) { distance = m.longestRoundTrip(ctx) })
 	}
 	work := m.settle
 	if m.isDriver() {

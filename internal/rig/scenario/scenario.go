@@ -82,6 +82,8 @@ type Load struct {
 	PrivateRate    float64 `toml:"private_rate"`
 	BadHeads       float64 `toml:"bad_heads"`
 	TLS            bool    `toml:"tls"`
+	// RoundTrip is how far the drivers are from the relays, at most.
+	RoundTrip Span `toml:"round_trip"`
 }
 
 // A Step changes the rate of hand-ins.

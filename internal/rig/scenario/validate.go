@@ -55,6 +55,7 @@ func (s *Scenario) validate() error {
 	p.unless(s.Expect.Signatures == 0 || s.Network.History.Duration > 0, "expect.signatures needs network.history")
 	p.unless(s.Network.History.Duration == 0 || len(s.Changes) == 0, "network.history does not go with change")
 	p.unless(!s.Expect.LookUpLater || s.Network.Window.Duration == 0, "expect.look_up_later does not go with network.window")
+	within(p, "load.round_trip", s.Load.RoundTrip.Duration, 0, time.Second)
 	within(p, "expect.ack_share", s.Expect.AckShare, 0, 1)
 	within(p, "expect.let_go", s.Expect.LetGo, 0, 1)
 	within(p, "expect.copies", s.Expect.Copies, 0, s.Network.Auditors)
