@@ -81,9 +81,9 @@ func (s Stamp) Age() time.Duration { return time.Duration(int32(Now()-s)) * time
 var Buckets = buckets()
 
 func buckets() (bounds []float64) {
-	for decade := time.Microsecond; decade < time.Minute; decade *= 10 {
-		for _, times := range []time.Duration{10, 15, 20, 30, 50, 70} {
-			bounds = append(bounds, float64(times*decade)/float64(time.Second))
+	for decade := 1.0; decade <= 1e7; decade *= 10 {
+		for _, times := range []float64{10, 15, 20, 30, 50, 70} {
+			bounds = append(bounds, times*decade/1e6)
 		}
 	}
 	return bounds

@@ -32,7 +32,7 @@ func (i *Interval) Add(more Interval) {
 	if i.Values == nil {
 		i.Metrics = newMetrics()
 	}
-	i.Times = i.Times.Plus(more.Times)
+	i.Times = i.Plus(more.Times)
 	for name, value := range more.Values {
 		i.Values[name] += value
 	}
