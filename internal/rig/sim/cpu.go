@@ -7,6 +7,7 @@ import (
 	"maps"
 	"net/http"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -97,6 +98,13 @@ func (c *CPU) SetSlowdown(times float64) {
 	c.slowdown = times
 }
 
+// Queue is how long new work would wait.
+func (c *CPU) Queue() time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return max(time.Until(c.free), 0)
+}
+
 // Slowdown is 1 at least.
 func (c *CPU) Slowdown() float64 {
 	c.mu.Lock()
@@ -135,12 +143,13 @@ func (c *CPU) doQuickly(item Item, units int) {
 
 // doPaced is do for a loop with a clock.Pacer, which keeps the core for a quarter of its last wait.
 func (c *CPU) doPaced(item Item) {
+	const longestSlice = 10 * time.Millisecond
 	takes, waits := c.queue(item, 0)
 	c.mu.Lock()
 	c.slices[item] -= takes
 	usedUp := c.slices[item] < 0
 	if usedUp {
-		c.slices[item] = waits / 4
+		c.slices[item] = min(waits/4, longestSlice)
 	}
 	c.mu.Unlock()
 	if usedUp {
@@ -191,10 +200,13 @@ func (all CPUs) Bill(names ...string) Bill {
 	return sum
 }
 
+// pacedCheckers check heads with no mutex held, and give way between two.
+var pacedCheckers = []string{"relay/intake", "shared/home"}
+
 func (c *CPU) verifier(public ed25519.PublicKey) func(message, sig []byte) bool {
 	verify := hosttest.VerifyOnce(public)
 	return func(message, sig []byte) bool {
-		if item := (Item{Check, callingPackage()}); item.For == "relay/intake" { // It holds no mutex, and its queue must feel the wait.
+		if item := (Item{Check, callingPackage()}); slices.Contains(pacedCheckers, item.For) {
 			c.doPaced(item)
 		} else {
 			c.queue(item, 0)

@@ -62,6 +62,7 @@ type surge struct {
 type sample struct {
 	at                               time.Time
 	receipts, offers, backlog, spare float64
+	relayQueue, auditorQueue         time.Duration
 	unresolved                       int
 	bills                            map[string]sim.Bill
 	busy                             map[string]time.Duration
@@ -234,6 +235,7 @@ func (s *surge) worstFork(refuted bool) (worst time.Duration, notOut int, text s
 
 func (s *surge) sample() sample {
 	now := sample{at: time.Now(), bills: map[string]sim.Bill{}, busy: map[string]time.Duration{}}
+	now.relayQueue, now.auditorQueue = s.cpus[s.relays[0]].Queue(), s.cpus[s.auditors[0]].Queue()
 	sums := map[string]*float64{
 		"treepollen_mix_receipts_total": &now.receipts, "treepollen_road_offers_total": &now.offers,
 		"treepollen_mix_backlog_heads": &now.backlog, "treepollen_mix_spare_heads": &now.spare,
@@ -281,15 +283,15 @@ func (s *surge) tally(p span) sim.Tally { return s.clients.Between(p.from.at, p.
 
 // timeline has a line of rates for each sample.
 func (s *surge) timeline() string {
-	lines := []string{"", " time offered timely   acked   tries   retry  silent  offers receipts backlog   spare unresolved | % busy: busiest relay, mean relay, mean auditor"}
+	lines := []string{"", " time offered timely   acked   tries   retry  silent  offers receipts backlog   spare unresolved | % busy: busiest relay, mean relay, mean auditor | ms of work queued at a relay, an auditor"}
 	for i, to := range s.samples[1:] {
 		p := span{s.samples[i], to}
 		t, line := s.tally(p), fmt.Sprintf("%5.0f", p.from.at.Sub(s.began).Seconds())
 		for _, count := range []int{t.Offered, t.Timely, t.Acknowledged, t.Tries, t.Retries, t.Unanswered, int(to.offers - p.from.offers)} {
 			line += fmt.Sprintf(" %7.0f", p.perSecond(float64(count)))
 		}
-		lines = append(lines, line+fmt.Sprintf(" %7.0f %7.0f %7.0f %10d | %3.0f %3.0f %3.0f", p.receipts(), to.backlog, to.spare, to.unresolved,
-			p.percentBusy(s.relays[0]), p.percentBusy(s.relays...), p.percentBusy(s.auditors...)))
+		lines = append(lines, line+fmt.Sprintf(" %7.0f %7.0f %7.0f %10d | %3.0f %3.0f %3.0f | %4d %4d", p.receipts(), to.backlog, to.spare, to.unresolved,
+			p.percentBusy(s.relays[0]), p.percentBusy(s.relays...), p.percentBusy(s.auditors...), to.relayQueue.Milliseconds(), to.auditorQueue.Milliseconds()))
 	}
 	return strings.Join(lines, "\n")
 }
