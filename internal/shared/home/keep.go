@@ -39,7 +39,8 @@ type shortfall struct {
 const (
 	digestSize = len(replica.Digest{})
 	// rememberedHeads, or up to twice as many, cost an auditor no read and no copy when they come again.
-	rememberedHeads = 1 << 19
+	// A relay remembers fewer: only heads without a proof are confirmed there.
+	rememberedHeads, rememberedAtRelay = 1 << 19, 1 << 15
 	// keepLimit ends the search for disks when the relay has given up on its receipt. A push that has begun goes on.
 	keepLimit = 8 * time.Second
 	// relayLimit is short, since a relay may stall on purpose.
@@ -116,13 +117,14 @@ func (k *Holder) newErrands(heads []Judged, kept []Kept) []*errand {
 	}
 	k.locked(func() {
 		for _, e := range errands {
-			e.remembered = e.proven && k.replica.Remembers(e.digest)
+			e.remembered = k.replica.Remembers(e.digest)
 		}
 	})
 	for _, e := range errands {
-		if !e.remembered {
-			e.Record = e.record()
+		if e.remembered {
+			continue
 		}
+		e.Record = e.record()
 		if !e.proven {
 			own, held := k.disk.Get(e.Key)
 			if e.IsNew = !held; held {
@@ -184,7 +186,7 @@ func (k *Holder) keepAtAuditors(ctx context.Context, l *layout, errands []*erran
 // spread pushes each record to the first nodes of a role that take it, until it is at as many as it wants.
 func (k *Holder) spread(ctx context.Context, l *layout, errands []*errand, role directory.Role, wants func(*errand) int) {
 	if role == directory.Relay {
-		k.stampErrands(errands)
+		k.stampErrands(slices.DeleteFunc(slices.Clone(errands), func(e *errand) bool { return e.remembered }))
 	}
 	for ctx.Err() == nil && len(errands) > 0 && time.Since(errands[0].began) < keepLimit {
 		parts := map[string][]*errand{}
@@ -252,7 +254,7 @@ func (k *Holder) deliver(ctx context.Context, l *layout, to string, errands []*e
 	if !l.isAuditor(to) {
 		limit = relayLimit
 	}
-	for byDigest := l.isAuditor(to); len(errands) > 0; byDigest = false {
+	for byDigest := true; len(errands) > 0; byDigest = false {
 		var p push
 		var whole, known []*errand
 		for _, e := range errands {
@@ -269,6 +271,9 @@ func (k *Holder) deliver(ctx context.Context, l *layout, to string, errands []*e
 		refused, taken := pick(whole, short.Refused)
 		errands, known = pick(known, short.Unknown)
 		mu.Lock()
+		if !l.isAuditor(to) {
+			k.stampErrands(errands)
+		}
 		for _, e := range refused {
 			e.full++
 		}
@@ -373,7 +378,7 @@ func (k *Holder) remembered() int {
 	if k.layout().isAuditor(k.env.Self) {
 		return rememberedHeads
 	}
-	return 0
+	return rememberedAtRelay
 }
 
 // has reports whether a record, which need not be verified, claims just what is here.

@@ -175,3 +175,34 @@ func FuzzNoRecordOfARelayProvesAHead(f *testing.F) {
 		}
 	})
 }
+
+func TestAHeadWithoutAProofThatComesAgainIsCopiedOnlyToHoldersThatLackIt(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		h, open := newHomes(t, 3, 3), []Judged{{Head: log.Head(head.Tree{N: 2})}}
+		var copies atomic.Int64
+		countCopiesTo := func(k *Holder) {
+			keep.Handle(k.env.Mux, func(ctx context.Context, from string, p push) (shortfall, error) {
+				copies.Add(int64(len(p.Records)))
+				return k.serveKeep(ctx, from, p)
+			})
+		}
+		wantCopies := func(when string, want int64) {
+			t.Helper()
+			kept := h.holders["auditor-0"].Keep(t.Context(), open)[0]
+			at := h.holding(entry.HeadKey(open[0].Head))
+			if sent := copies.Swap(0); sent != want || kept.Outcome != Deposited || len(at) != 6 {
+				t.Errorf("%s, %d copies are sent, and the head is at %v: %+v", when, sent, at, kept)
+			}
+		}
+		for _, k := range h.holders {
+			countCopiesTo(k)
+		}
+		wantCopies("at first", 5)
+		wantCopies("at a repeat", 0)
+		forgetful := h.holders["relay-1"]
+		key := recordKey(entry.HeadKey(open[0].Head))
+		value, _ := forgetful.disk.Get(key)
+		forgetful.locked(func() { forgetful.replica.Drop([]replica.Record{{Key: key, Value: value}}) })
+		wantCopies("once a relay lacks it", 1)
+	})
+}
