@@ -8,7 +8,6 @@ import (
 	"keelstone.example/treepollen/internal/shared/entry"
 	"keelstone.example/treepollen/internal/shared/feed"
 	"keelstone.example/treepollen/internal/shared/ledger"
-	"keelstone.example/treepollen/internal/shared/source"
 )
 
 // afreshLimit is how long some heads wait for the log, before they go to every auditor as unresolved.
@@ -26,7 +25,7 @@ func (j *Judge) isBridgedOffBranch(key feed.Key) bool {
 
 // judgeAfresh holds such heads against this auditor's own branch. Their first home sees no fork in them, so nobody else would.
 func (j *Judge) judgeAfresh(ctx context.Context, heads []head.Head) {
-	asking, cancel := context.WithTimeout(source.InBulk(ctx), afreshLimit)
+	asking, cancel := context.WithTimeout(ctx, afreshLimit)
 	defer cancel()
 	for _, h := range heads {
 		if m := j.Mirrors.Of(h.LogID()); m != nil && asking.Err() == nil {

@@ -30,18 +30,12 @@ const (
 )
 
 // task is a judged head that waits for its copies and its receipt. Until its batch begins it holds
-// its sender's credit or a place among its log's inquiries, unless that batch is about to begin.
+// its sender's credit, unless that batch is about to begin or the head has a place in its log's line.
 type task struct {
 	*runner.Job
 	bridge *mirror.Bridge
-	// begun, if not nil, is called as the batch begins.
-	begun func()
-}
-
-func (t task) begin() {
-	if t.Release(); t.begun != nil {
-		t.begun()
-	}
+	// done, if not nil, is called once the job has ended.
+	done func()
 }
 
 // desk is the first home of the heads that it is given.
@@ -66,7 +60,7 @@ func newDesk(env host.Env, j *judge.Judge) *desk {
 			Name: "treepollen_receipts_total", Help: "Receipts that this auditor has signed.",
 		}),
 	}
-	d.inquiries = newInquiries(j, env.Directory, d.conclude)
+	d.inquiries = newInquiries(env, j, d.conclude, d.proven.isBehind)
 	return d
 }
 
@@ -83,7 +77,7 @@ func (d *desk) run(ctx context.Context) {
 func (d *desk) take(job *runner.Job) {
 	s := standingOf(d.judge, job.Head)
 	if s.verdict == ledger.Unresolved && !s.public {
-		d.inquiries.add(job)
+		d.inquiries.add(job, next(s))
 		return
 	}
 	if s.verdict == ledger.Consistent && !d.proven.isBehind() {
@@ -127,23 +121,29 @@ func distinct(tasks []task) (heads []home.Judged, places []int) {
 // sign publishes what must be public, and signs for each offer once three disks have its head.
 func (d *desk) sign(ctx context.Context, tasks []task) {
 	for _, t := range tasks {
-		t.begin()
+		t.Release()
 	}
 	heads, places := distinct(tasks)
 	found, kept := d.keep(ctx, heads)
 	for i, t := range tasks {
-		f, outcome := found[places[i]], kept[places[i]].Outcome
-		if outcome == home.Unanswered {
-			t.Drop()
-			continue
+		d.answer(t.Job, found[places[i]], kept[places[i]].Outcome)
+		if t.done != nil {
+			t.done()
 		}
-		f.Undeposited = outcome == home.NoRoom
-		if f.Bridge != nil {
-			d.proved(t.Head)
-		}
-		d.receipts.Inc()
-		t.Finish(f)
 	}
+}
+
+func (d *desk) answer(job *runner.Job, f receipt.Finding, outcome home.Outcome) {
+	if outcome == home.Unanswered {
+		job.Drop()
+		return
+	}
+	f.Undeposited = outcome == home.NoRoom
+	if f.Bridge != nil {
+		d.proved(job.Head)
+	}
+	d.receipts.Inc()
+	job.Finish(f)
 }
 
 func (d *desk) keep(ctx context.Context, heads []home.Judged) ([]receipt.Finding, []home.Kept) {

@@ -8,209 +8,207 @@ import (
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/auditor/judge"
 	"keelstone.example/treepollen/internal/machine/clock"
+	"keelstone.example/treepollen/internal/machine/host"
 	"keelstone.example/treepollen/internal/machine/must"
-	"keelstone.example/treepollen/internal/shared/directory"
 	"keelstone.example/treepollen/internal/shared/flow/runner"
 	"keelstone.example/treepollen/internal/shared/ledger"
-	"keelstone.example/treepollen/internal/shared/mirror"
-	"keelstone.example/treepollen/internal/shared/source"
+	"keelstone.example/treepollen/internal/shared/receipt"
 )
 
 const (
-	// inquiriesOfLog bounds the heads that wait for one log, in the whole network. One that becomes public as unresolved
-	// keeps its place for logTime, so a log can make every auditor verify 6,400 heads a second, about half a core.
-	inquiriesOfLog = 12_800
-	// maxParts keeps an auditor's part in a large network wide enough for the time that a log takes.
+	// bulkOfLog bounds a log's heads in one bulk of all auditors together. So it can make each check 6,400 heads a second, under half a core.
+	bulkOfLog = 12_800
+	// maxParts keeps an auditor's part of that, in a large network, wide enough to empty a full line in a minute.
 	maxParts = 80
-	// maxLate is well above the requests that may be open with a log, so the questions beyond it have mostly sent none.
-	maxLate = 256
-	// logTime is how long a head waits for the log before it goes to every auditor as unresolved,
-	// and pollTime how long one that is ahead of the tip waits for a poll.
-	logTime, pollTime = 2 * time.Second, 700 * time.Millisecond
 )
-
-// step is what a home does next with a head.
-type step int
-
-const (
-	conclude step = iota
-	awaitPoll
-	askLog
-)
-
-// standing is what a home knows of a head and its log.
-type standing struct {
-	verdict ledger.Verdict
-	bridge  *mirror.Bridge
-	// public is set if every auditor has the head already, as unresolved, and no poll is about to change that.
-	public bool
-	// asked is set if the log takes questions, and ahead if the mirror has not reached the head's size.
-	asked, ahead bool
-}
-
-// next is the whole course of a head at its home.
-func next(s standing) step {
-	switch {
-	case s.verdict != ledger.Unresolved, s.public, !s.asked:
-		return conclude
-	case s.ahead:
-		return awaitPoll
-	default:
-		return askLog
-	}
-}
-
-func standingOf(j *judge.Judge, h head.Head) standing {
-	var s standing
-	s.verdict, s.bridge = j.Examine(h)
-	if m := j.Mirrors.Of(h.LogID()); m != nil && s.verdict == ledger.Unresolved {
-		tip, _ := m.Tip()
-		s.public, s.asked, s.ahead = j.IsStuck(h), judge.IsAsked(h.Log()), h.Size() > tip.Size()
-	}
-	return s
-}
 
 // inquiries has the heads that wait for their logs. They hold no credit, so a slow log holds up no other.
 type inquiries struct {
-	judge     *judge.Judge
-	directory *directory.Live
+	env   host.Env
+	judge *judge.Judge
 	// ended takes a head about which the log has said all that it will for now.
-	ended     func(task, ledger.Verdict)
-	log, poll patience
-	stirred   clock.Signal
+	ended func(task, ledger.Verdict)
+	// isBehind reports whether judged heads wait for the disks. New ones then keep their credit.
+	isBehind        func() bool
+	filled, started clock.Signal
 
-	mu      sync.Mutex
-	waiting map[head.LogID][]*runner.Job
-	open    map[head.LogID]int
-	// late counts the questions that go on though their heads wait no longer.
-	late map[head.LogID]int
+	mu    sync.Mutex
+	now   ticks
+	lines map[head.LogID]*line
+	// unstarted has the work that waits for run to give it a goroutine.
+	unstarted []func(context.Context)
 }
 
-func newInquiries(j *judge.Judge, d *directory.Live, ended func(task, ledger.Verdict)) *inquiries {
+func newInquiries(env host.Env, j *judge.Judge, ended func(task, ledger.Verdict), isBehind func() bool) *inquiries {
 	return &inquiries{
-		judge: j, directory: d, ended: ended, log: patience{length: logTime}, poll: patience{length: pollTime},
-		stirred: clock.NewSignal(), waiting: map[head.LogID][]*runner.Job{}, open: map[head.LogID]int{}, late: map[head.LogID]int{},
+		env: env, judge: j, ended: ended, isBehind: isBehind,
+		filled: clock.NewSignal(), started: clock.NewSignal(), lines: map[head.LogID]*line{},
 	}
 }
 
-func (q *inquiries) add(job *runner.Job) {
+func (q *inquiries) add(job *runner.Job, first step) {
+	h, subject := job.Head, receipt.SubjectOf(job.Head)
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.waiting[job.Head.LogID()] = append(q.waiting[job.Head.LogID()], job)
-	q.stirred.Raise()
+	l := q.lines[h.LogID()]
+	if l == nil {
+		l = newLine()
+		q.lines[h.LogID()] = l
+	}
+	i, isNew := l.join(h, subject, q.now)
+	i.jobs, l.credited = append(i.jobs, job), append(l.credited, job)
+	l.offers++
+	if isNew {
+		q.advance(l, i, first)
+	}
+	q.filled.Raise()
+}
+
+// advance needs q.mu.
+func (q *inquiries) advance(l *line, i *inquiry, to step) {
+	l.advance(i, to)
+	if to == awaitPoll {
+		q.start(func(ctx context.Context) { q.awaitPoll(ctx, l, i) })
+	}
+	if first := l.nextToAsk(q.now); first != nil {
+		q.start(func(ctx context.Context) {
+			for i := first; i != nil && ctx.Err() == nil; {
+				i = q.ask(ctx, l, i)
+			}
+		})
+	}
+}
+
+// start needs q.mu.
+func (q *inquiries) start(work func(context.Context)) {
+	q.unstarted = append(q.unstarted, work)
+	q.started.Raise()
 }
 
 func (q *inquiries) run(ctx context.Context) {
 	var running sync.WaitGroup
 	defer must.Wait(&running)
-	for q.stirred.Wait(ctx, time.Hour) {
-		for _, job := range q.admit() {
-			job.Release()
-			running.Go(func() { q.inquire(ctx, job) })
+	running.Go(func() { q.keepTime(ctx) })
+	for q.started.Wait(ctx, time.Hour) {
+		q.mu.Lock()
+		for _, work := range q.unstarted {
+			running.Go(func() { work(ctx) })
+		}
+		q.unstarted = nil
+		q.mu.Unlock()
+	}
+}
+
+// keepTime ticks while there is any line.
+func (q *inquiries) keepTime(ctx context.Context) {
+	var pacer clock.Pacer
+	lastBulk := time.Now()
+	for q.filled.Wait(ctx, time.Hour) && clock.Sleep(ctx, tick) {
+		q.env.Spend(host.Turn)
+		pacer.Pace()
+		isBulk := time.Since(lastBulk) >= bulkPause
+		if isBulk {
+			lastBulk = time.Now()
+		}
+		for _, i := range q.tick(isBulk) {
+			q.end(i)
 		}
 	}
 }
 
-func (q *inquiries) admit() (jobs []*runner.Job) {
-	part := inquiriesOfLog / min(max(len(q.directory.Get().Auditors()), 1), maxParts)
+// tick gives credit back, so a core with a queue gets fewer heads.
+func (q *inquiries) tick(isBulk bool) (overdue []*inquiry) {
+	part, isBehind := bulkOfLog/min(max(len(q.env.Directory.Get().Auditors()), 1), maxParts), q.isBehind()
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	for log, waiting := range q.waiting {
-		n := min(max(part-q.open[log], 0), len(waiting))
-		jobs, q.open[log], q.waiting[log] = append(jobs, waiting[:n]...), q.open[log]+n, waiting[n:]
-		if n == len(waiting) {
-			delete(q.waiting, log)
+	q.now++
+	for log, l := range q.lines {
+		if !isBehind {
+			l.returnCredit()
+		}
+		overdue = append(overdue, l.giveUp(q.now, isBulk, part)...)
+		if l.isIdle() {
+			delete(q.lines, log)
+		} else {
+			q.filled.Raise()
 		}
 	}
-	return jobs
+	return overdue
 }
 
-func (q *inquiries) leave(log head.LogID) {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	q.open[log]--
-	q.stirred.Raise()
-}
-
-// inquire learns what it can about a head in good time: "held" never waits long for the log.
-func (q *inquiries) inquire(life context.Context, job *runner.Job) {
-	h, over := job.Head, q.log.begin()
-	if m := q.judge.Mirrors.Of(h.LogID()); m != nil {
-		tip, _ := m.Tip()
-		step := next(standing{asked: judge.IsAsked(h.Log()), ahead: h.Size() > tip.Size()})
-		if step == awaitPoll {
-			m.Hurry()
-			step = q.awaitPoll(life, h)
-		}
-		if step == askLog {
-			q.ask(life, over, m, job)
-			return
-		}
-	}
-	if life.Err() == nil {
-		q.end(over, job)
-	}
-}
-
-// ask ends a head's wait at the log's answer, or once it is over. The question then goes on: to
-// break it off would cost a slow log its work and a connection, and it would be asked the same again.
-func (q *inquiries) ask(life, over context.Context, m *mirror.Mirror, job *runner.Job) {
-	h := job.Head
-	ctx, cancel := context.WithCancel(life)
-	defer cancel()
-	counted := make(chan struct{})
-	isInTime := context.AfterFunc(over, func() {
-		defer close(counted)
-		if q.end(over, job); q.countLate(h.LogID(), 1) > maxLate {
-			cancel()
-		}
-	})
-	err := m.Consult(source.InBulk(ctx), h.Tree())
-	if err == nil {
+// ask puts one question, and returns the next head to ask about. A question goes on after its head was given up:
+// to break it off would cost a slow log its work and a connection, and it would be asked the same again.
+func (q *inquiries) ask(ctx context.Context, l *line, i *inquiry) (next *inquiry) {
+	h, answered := i.head, false
+	m := q.judge.Mirrors.Of(h.LogID())
+	if m != nil && m.Consult(ctx, h.Tree()) == nil {
+		answered = true
 		q.judge.Answered(h.LogID())
 	}
-	if isInTime() {
-		if life.Err() == nil {
-			q.end(over, job)
-		}
-		return
-	}
-	<-counted
-	q.countLate(h.LogID(), -1)
-	if bridge, known := m.BridgeFrom(h.Size()); known {
-		m.Graft(bridge) // That decides the head, which is public by now.
-	}
-}
-
-func (q *inquiries) countLate(log head.LogID, change int) int {
 	q.mu.Lock()
-	defer q.mu.Unlock()
-	q.late[log] += change
-	return q.late[log]
-}
-
-func (q *inquiries) end(over context.Context, job *runner.Job) {
-	h := job.Head
-	verdict, bridge := q.judge.Examine(h)
-	t := task{Job: job, bridge: bridge, begun: func() { q.leave(h.LogID()) }}
-	if leave := t.begun; verdict == ledger.Unresolved {
-		t.begun = func() { context.AfterFunc(over, leave) }
+	l.endQuestion(answered, q.now)
+	isLate := i.hasLeft()
+	if answered && !isLate {
+		l.leave(i)
 	}
-	q.ended(t, verdict)
+	i.step, next = conclude, l.nextToAsk(q.now)
+	q.mu.Unlock()
+	switch {
+	case !answered:
+	case !isLate:
+		q.end(i)
+	default:
+		if bridge, known := m.BridgeFrom(h.Size()); known {
+			m.Graft(bridge) // That decides the head, which is public by now.
+		}
+	}
+	return next
 }
 
-func (q *inquiries) awaitPoll(ctx context.Context, h head.Head) step {
-	for over := q.poll.begin().Done(); ; {
-		grown := q.judge.Grown(h.LogID())
-		if step := next(standingOf(q.judge, h)); step != awaitPoll {
-			return step
+func (q *inquiries) awaitPoll(ctx context.Context, l *line, i *inquiry) {
+	if m := q.judge.Mirrors.Of(i.head.LogID()); m != nil {
+		m.Hurry()
+	}
+	for {
+		grown := q.judge.Grown(i.head.LogID())
+		if s := standingOf(q.judge, i.head); next(s) != awaitPoll {
+			q.polled(l, i, s)
+			return
 		}
 		select {
 		case <-grown:
-		case <-over:
-			return conclude
+		case <-i.left:
+			return
 		case <-ctx.Done():
-			return conclude
+			return
 		}
+	}
+}
+
+// polled takes a head that need not wait for a poll any more.
+func (q *inquiries) polled(l *line, i *inquiry, s standing) {
+	q.mu.Lock()
+	ends := !i.hasLeft() && s.verdict != ledger.Unresolved
+	if ends {
+		l.leave(i)
+	} else if !i.hasLeft() {
+		q.advance(l, i, next(s))
+	}
+	q.mu.Unlock()
+	if ends {
+		q.end(i)
+	}
+}
+
+// end is for a head that has left its line.
+func (q *inquiries) end(i *inquiry) {
+	verdict, bridge := q.judge.Examine(i.head)
+	done := func() {
+		q.mu.Lock()
+		defer q.mu.Unlock()
+		q.lines[i.head.LogID()].offers--
+	}
+	for _, job := range i.jobs {
+		q.ended(task{Job: job, bridge: bridge, done: done}, verdict)
 	}
 }

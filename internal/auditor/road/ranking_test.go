@@ -18,7 +18,7 @@ func TestAHomeIsPassedByWhileItGivesNoReceipts(t *testing.T) {
 			r.ended("b", true)
 		}
 		want("at first", "a")
-		time.Sleep(logTime)
+		time.Sleep(time.Duration(silentTime) * tick)
 		want("while it waits for a log", "a")
 		time.Sleep(silentAfter)
 		want("once it is silent", "b")

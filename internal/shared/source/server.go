@@ -12,8 +12,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/timing"
 )
@@ -43,7 +41,6 @@ func isMissing(err error) bool {
 type server struct {
 	addresses
 	client http.Client
-	bulk   *semaphore.Weighted
 	// Apart, so that good heads do not pay for retries of bad hashes.
 	headRetries, hashRetries retryBudget
 }
@@ -63,7 +60,7 @@ type answer struct {
 }
 
 func newServer(urls []string, client *http.Client) *server {
-	s := &server{addresses: addresses{all: newAddresses(urls)}, client: *client, bulk: semaphore.NewWeighted(maxBulk)}
+	s := &server{addresses: addresses{all: newAddresses(urls)}, client: *client}
 	_, guarded := client.Transport.(*transport)
 	s.client.CheckRedirect = redirectRule(guarded)
 	return s
@@ -129,12 +126,6 @@ func (s *server) sendInTurn(ctx context.Context, r request) (answer, error) {
 }
 
 func (s *server) send(ctx context.Context, r request) (status int, a answer, err error) {
-	if isInBulk(ctx) {
-		if err := s.awaitRoom(ctx); err != nil {
-			return 0, answer{}, err
-		}
-		defer s.bulk.Release(1)
-	}
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, r.at.prefix+"/"+r.path, nil)
