@@ -87,10 +87,13 @@ func (j *Judge) countUnresolved(log head.LogID) (count int) {
 func (j *Judge) publishUnproven(e feed.Entry) {
 	logs := j.env.Directory.Get().Logs()
 	body, _ := entry.Decode(e.Body)
+	if body.Bridge != nil {
+		return
+	}
 	if record, public := j.Feed.Get(entry.PresentKey(logs, e)); public && !entry.AddsSigner(body.Checkpoint, record.Entry) {
 		return
 	}
-	if h, bridge, err := entry.Open(logs, e); err == nil && bridge == nil {
+	if h, _, err := entry.Open(logs, e); err == nil {
 		j.Publish(h)
 	}
 }

@@ -63,10 +63,11 @@ func (j *Judge) Unresolved(log head.LogID, after feed.Key, limit int) (keys []fe
 
 // Grew implements ledger.Judge.
 func (j *Judge) Grew(log head.LogID, first, last int64) {
-	m, anyOpen := j.Mirrors.Of(log), false
+	m, anyOpen, lowestLinked := j.Mirrors.Of(log), false, int64(0)
 	j.with(log, func(d *docket) {
 		close(d.grown)
 		d.grown, anyOpen = make(chan struct{}), d.unresolved > 0
+		lowestLinked = d.lowestLinked
 	})
 	if m == nil || !anyOpen {
 		return
@@ -75,7 +76,9 @@ func (j *Judge) Grew(log head.LogID, first, last int64) {
 		_, known := m.RootAt(entry.SizeOf(key))
 		return known
 	})
-	j.reexamine(log, first, linksCompared)
+	if lowestLinked > 0 {
+		j.reexamine(log, max(first, lowestLinked-1), linksCompared)
+	}
 }
 
 // Grown is closed when a log's mirror next learns something.

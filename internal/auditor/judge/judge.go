@@ -15,6 +15,7 @@ import (
 	"keelstone.example/treepollen/internal/auditor/budget"
 	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/host"
+	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/shared/api"
 	"keelstone.example/treepollen/internal/shared/entry"
@@ -69,6 +70,8 @@ type docket struct {
 	// unplacedPolls has the last polled heads that had no verdict when they came.
 	unplacedPolls []head.Head
 	unresolved    int
+	// lowestLinked, unless zero, is the least size of a head that may be open with a witness call's link.
+	lowestLinked int64
 	// grown is closed, and replaced, when the mirror's tip may have moved.
 	grown chan struct{}
 	// undated has the main lane's heads of the last hour that nothing dates.
@@ -113,9 +116,11 @@ func New(env host.Env) *Judge {
 	j.Homes = home.NewHolder(env)
 	j.Homes.Auditor.Kept, j.Homes.Auditor.GivenBack, j.Homes.Auditor.Unresolved = j.kept, j.proveAgain, j.countUnresolved
 	j.Ledger = ledger.New(env, ledger.Options{Judge: j, DownFor: j.Homes.DownFor})
+	env.Store.ExpectMisses(kv.Key(kv.SpaceJudge))
 	j.scanOpen(nil, nil, func(key feed.Key, _ []byte) bool {
 		j.with(entry.LogOf(key), func(d *docket) { d.unresolved++ })
 		j.doubted.add(key)
+		j.noteLinked(key)
 		return true
 	})
 	j.resumeRetrials()

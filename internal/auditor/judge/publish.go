@@ -73,6 +73,9 @@ func (j *Judge) hold(lane feed.Lane, heads []ledger.Public) (open []head.Head, i
 		if j.Check(p.Head.LogID(), p.Head.Tree()) == ledger.Consistent {
 			p.Marks |= feed.Marks(ledger.Consistent)
 		} else { // A conflicting head stays open until its evidence is stored too.
+			if _, given := witnessLink(p.Head.Tree(), p.Bridge); given {
+				j.noteLinked(entry.HeadKey(p.Head))
+			}
 			p.Along = func(b *kv.Batch) {
 				wasOpen[i] = j.IsOpen(entry.HeadKey(p.Head))
 				b.Set(openKey(entry.HeadKey(p.Head)), nil)

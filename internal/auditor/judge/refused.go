@@ -92,6 +92,7 @@ func (j *Judge) keepRefused(key feed.Key, link mirror.Bridge) bool {
 	if !slices.ContainsFunc(link.Prefixes(), func(prefix mirror.Bridge) bool { return !given[prefix.From.N] }) {
 		return false
 	}
+	j.noteLinked(key)
 	var b kv.Batch
 	b.Set(refusedKey(key, kv.Uint(link.From.N)...), peer.Encode(link))
 	j.env.Store.Write(&b)

@@ -130,6 +130,7 @@ func (j *Judge) voidIfStale(key feed.Key) bool {
 	j.Feed.Unmark(&b, feed.Marks(ledger.Consistent|ledger.Conflicting), key)
 	j.with(entry.LogOf(key), func(d *docket) { d.unresolved++ })
 	j.doubted.add(key)
+	j.noteLinked(key)
 	return true
 }
 

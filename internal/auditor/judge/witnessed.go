@@ -183,6 +183,16 @@ func (j *Judge) refute(h head.Head, prefixes []mirror.Bridge) bool {
 	return false
 }
 
+// noteLinked lets a growing mirror pass over the open heads below, of which a slow log has very many.
+func (j *Judge) noteLinked(key feed.Key) {
+	size := max(entry.SizeOf(key), 1)
+	j.with(entry.LogOf(key), func(d *docket) {
+		if d.lowestLinked == 0 || size < d.lowestLinked {
+			d.lowestLinked = size
+		}
+	})
+}
+
 // reexamine holds the links of the next open heads above a size against the mirror, which may have more roots now.
 func (j *Judge) reexamine(log head.LogID, above int64, limit int) {
 	var keys []feed.Key
@@ -222,9 +232,11 @@ func (j *Judge) examineLinks(log head.LogID, keys []feed.Key) {
 		if !held {
 			continue
 		}
-		prefixes := prefixesOf([]mirror.Bridge{linkIn(record)})
+		var prefixes []mirror.Bridge
 		if anyRefused {
 			prefixes = j.heldPrefixes(record)
+		} else if link := linkIn(record); link.From != link.To {
+			prefixes = link.Prefixes()
 		}
 		if !slices.ContainsFunc(prefixes, conflicts) {
 			continue
