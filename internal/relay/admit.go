@@ -24,7 +24,6 @@ type climber struct {
 func (r *Relay) admit(ctx context.Context, in intake.HandIn) (results []api.Result, ticketID string) {
 	if in.Client.IsValid() { // A canary makes no relay busy.
 		r.heartbeat.NoteHandIn()
-		r.library.NoteHandIn()
 	}
 	ready := r.Ready()
 	if in.Pollen != nil {

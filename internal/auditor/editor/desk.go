@@ -3,15 +3,18 @@ package editor
 import (
 	"context"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/clock"
+	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/shared/almanac"
 	"keelstone.example/treepollen/internal/shared/directory"
+	"keelstone.example/treepollen/internal/shared/home"
 	"keelstone.example/treepollen/internal/shared/ledger"
 	"keelstone.example/treepollen/internal/shared/mirror"
 )
@@ -19,12 +22,13 @@ import (
 const (
 	// A desk works after these pauses, with and without news.
 	shortestPause, longestPause = 2 * time.Second, time.Minute
-	renewalPause                = almanac.Lease / 3
-	// A holder that has been silent for lostAfter is taken for lost.
-	lostAfter = 15 * time.Second
+	// Every sweepPause the editor binds all that waits, and the other auditors make up for any announcement that they have missed.
+	sweepPause = 4 * time.Minute
+	// askLimit allows for the longest contents.
+	askLimit = 3 * almanac.CallLimit
 )
 
-// A desk has one log's volume. Only its own goroutine changes that.
+// A desk has one log's contents. Only its own goroutine changes those.
 type desk struct {
 	*Editor
 	id        head.LogID
@@ -32,16 +36,21 @@ type desk struct {
 	stirred   clock.Signal
 	caughtUp  chan struct{}
 	announcer atomic.Pointer[string]
+	// These are the quotas of heads that came once, at their home and at the editor.
+	toSuggest, toBind *rate.Limiter
 
 	// life is that of the contents while this auditor edits them, and else zero.
-	life               uint64
-	renewAt, renewedAt time.Time
+	life uint64
+	// serial is the largest of any contents that were here.
+	serial  uint64
+	sweepAt time.Time
 	// restsUntil follows a binding that failed.
 	restsUntil time.Time
-	// troubled is since when some page has not counted, and unplaced has that time for each.
-	troubled time.Time
-	unplaced map[almanac.Digest]time.Time
-	shunned  map[string]time.Time
+	// Relays have had no room for the sizes up to floor, which are left out until floorEnds.
+	floor     int64
+	floorEnds time.Time
+	// missing has the time at which each page was first found to be nowhere.
+	missing map[almanac.Digest]time.Time
 }
 
 // A sitting is one turn of a desk, under one directory.
@@ -53,113 +62,151 @@ type sitting struct {
 }
 
 func newDesk(e *Editor, log head.LogID) *desk {
-	return &desk{Editor: e, id: log, caughtUp: make(chan struct{}), stirred: clock.NewSignal(), shunned: map[string]time.Time{}}
+	return &desk{
+		Editor: e, id: log, caughtUp: make(chan struct{}), stirred: clock.NewSignal(),
+		toSuggest: newLoneQuota(), toBind: newLoneQuota(), missing: map[almanac.Digest]time.Time{},
+	}
 }
 
 func (d *desk) run(ctx context.Context) {
-	d.volumes.Put(d.id, almanac.Volume{Contents: load(d.env.Store, d.id)})
+	d.endorse()
 	d.catchUp(ctx)
 	close(d.caughtUp)
 	select {
 	case <-d.judge.Feed.Ready():
 	case <-ctx.Done():
 	}
+	d.sweepAt = time.Now().Add(sweepPause - rand.N(sweepPause/4)) // Logs take turns.
+	var s sitting
 	for pause := shortestPause / 2; ctx.Err() == nil; {
-		changed, s := d.env.Directory.Changed(), sitting{desk: d, directory: d.env.Directory.Get(), mirror: d.judge.Mirrors.Of(d.id)}
-		var listed bool
-		if s.log, listed = s.directory.Logs().ByID(d.id); listed && s.mirror != nil {
-			s.work(ctx)
+		changed := d.env.Directory.Changed()
+		if current := d.env.Directory.Get(); current != s.directory {
+			s = sitting{desk: d, directory: current}
+			s.log, _ = current.Logs().ByID(d.id)
+			d.endorse()
+		}
+		sweeps := !time.Now().Before(d.sweepAt)
+		if sweeps {
+			d.sweepAt = time.Now().Add(sweepPause)
+		}
+		s.mirror = d.judge.Mirrors.Of(d.id)
+		if s.log != nil && s.mirror != nil {
+			s.work(ctx, sweeps)
+		}
+		if d.life != 0 {
+			clock.Sleep(ctx, shortestPause)
 		}
 		pause = min(2*pause, longestPause)
-		wait := pause
-		if d.life != 0 && listed {
-			if clock.Sleep(ctx, shortestPause); d.volumes.Of(d.id).Contents != nil {
-				wait = min(wait, time.Until(d.renewAt), lostAfter)
-			}
-		}
 		select {
 		case <-changed:
 		case <-d.stirred:
-		case <-time.After(wait):
+		case <-time.After(min(pause, time.Until(d.sweepAt))):
 		case <-ctx.Done():
 		}
 	}
 }
 
+// endorse signs this auditor's copy if followers would refuse it: its editor may have left, or have another key.
+func (d *desk) endorse() {
+	old := d.contents.Of(d.id)
+	if old == nil {
+		return
+	}
+	d.serial = max(d.serial, old.Version.Serial)
+	if !old.IsSigned(d.env.Directory.Get()) {
+		c := &almanac.Contents{Title: old.Title, Labels: old.Labels}
+		c.Editor, c.Version = d.env.Self, almanac.Version{Life: newLife(), Serial: old.Version.Serial + 1}
+		c.Sign(d.env.Key)
+		d.keep(c)
+	}
+}
+
+func newLife() uint64 { return rand.Uint64() | 1 }
+
+func (d *desk) keep(c *almanac.Contents) {
+	d.serial = max(d.serial, c.Version.Serial)
+	d.contents.Put(d.id, c)
+}
+
 // catchUp takes the latest contents that any candidate has.
 func (d *desk) catchUp(ctx context.Context) {
 	for _, name := range candidates(d.env.Directory.Get(), d.id) {
-		d.take(ctx, name, func(own, other almanac.Volume) bool {
-			return own.Contents == nil || other.Until.After(own.Until) && (other.IsLeased() || other.Version.Serial > own.Version.Serial)
-		})
+		d.take(ctx, name)
 	}
 }
 
-func (d *desk) take(ctx context.Context, from string, isBetter func(own, other almanac.Volume) bool) {
+// take keeps another node's contents if they are newer, and reports whether it has answered.
+func (d *desk) take(ctx context.Context, from string) (answered bool) {
 	log, listed := d.env.Directory.Get().Logs().ByID(d.id)
 	if !listed || from == d.env.Self {
-		return
+		return false
 	}
-	volumes, _, _ := d.volumes.Ask(ctx, from, []*head.Log{log}) // The next renewal makes up for a failure.
-	for _, v := range volumes {
-		if v.Log == d.id && isBetter(d.volumes.Of(d.id), v) {
-			d.keep(v)
+	ctx, cancel := context.WithTimeout(ctx, askLimit)
+	defer cancel()
+	news, _, err := d.contents.Ask(ctx, from, []*head.Log{log})
+	for _, c := range news {
+		if c.Replace(d.contents.Of(d.id), log) {
+			d.keep(c)
 		}
 	}
+	return err == nil
 }
 
-func (d *desk) keep(v almanac.Volume) {
-	save(d.env.Store, d.id, d.volumes.Of(d.id).Contents, v.Contents)
-	d.volumes.Put(d.id, v)
-}
-
-func (s sitting) work(ctx context.Context) {
-	from := s.announcer.Swap(nil)
-	if s.editorOf(s.id) != s.env.Self {
+func (s sitting) work(ctx context.Context, sweeps bool) {
+	if from := s.announcer.Swap(nil); from != nil {
+		s.take(ctx, *from)
+	}
+	if editor := s.editorOf(s.id); editor != s.env.Self {
 		s.life = 0
 		s.drafts.clear()
-		if from != nil {
-			s.take(ctx, *from, func(_, other almanac.Volume) bool { return other.IsLeased() })
-		} else if v := s.volumes.Of(s.id); v.Contents != nil && (!v.IsLeased() || !v.IsOn(s.mirror)) {
+		if c := s.contents.Of(s.id); c != nil && !c.IsOn(s.mirror) {
 			s.catchUp(ctx)
+		} else if sweeps && editor != "" {
+			s.take(ctx, editor)
 		}
 		return
 	}
-	if s.life == 0 {
+	if s.life == 0 || sweeps { // Another may have edited while this one was cut off.
 		s.catchUp(ctx)
-		s.life, s.renewAt = rand.Uint64()|1, time.Time{}
 	}
-	if c := s.volumes.Of(s.id).Contents; c != nil && (!c.HasKeysOf(s.log) || s.judge.Check(s.id, c.End) == ledger.Conflicting) {
-		s.keep(almanac.Volume{})
-	} else if c != nil && (!time.Now().Before(s.renewAt) || c.Roster != almanac.RosterOf(s.directory) || s.hasLostHolders(c)) {
-		s.renew(ctx, c)
+	if s.life == 0 {
+		if !s.askRelays(ctx) {
+			return
+		}
+		s.life = newLife()
+	}
+	if c := s.contents.Of(s.id); c != nil && (!c.Suit(s.log) || s.judge.Check(s.id, c.End) == ledger.Conflicting) {
+		s.contents.Put(s.id, nil)
 	}
 	if s.link(ctx) {
-		s.bindDrafts(ctx)
+		s.bindDrafts(ctx, sweeps)
 	}
 }
 
-// hasLostHolders reports whether more holders have fallen silent than a page has to spare. In a large network
-// an auditor hears only some relays, but enough of them to notice a zone.
-func (s sitting) hasLostHolders(c *almanac.Contents) bool {
-	lost, isNews := map[uint16]bool{}, false
-	for place, relay := range s.directory.Relays() {
-		if down := s.judge.Homes.DownFor(relay.Name); down >= lostAfter {
-			lost[uint16(place)], isNews = true, isNews || down < time.Since(s.renewedAt)
+// askRelays takes the latest contents of a few relays. It fails if there are none, and too few have said so:
+// were the editor to begin anew because auditors have lost their disks, every relay would drop its pages.
+func (s sitting) askRelays(ctx context.Context) bool {
+	relays, before := s.directory.Relays(), s.contents.Of(s.id)
+	wanted := min(home.Copies+s.directory.Sizing().F, len(relays))
+	for _, i := range rand.Perm(len(relays))[:min(3*wanted, len(relays))] {
+		if wanted > 0 && s.take(peer.Brief(ctx), relays[i].Name) {
+			wanted--
 		}
 	}
-	return isNews && len(lost) > s.directory.Sizing().F && slices.ContainsFunc(c.Labels, func(l almanac.Label) bool {
-		return slices.ContainsFunc(l.Holders, func(place uint16) bool { return lost[place] })
-	})
+	if s.contents.Of(s.id) != before {
+		s.announce(ctx)
+	}
+	return wanted == 0 || s.contents.Of(s.id) != nil
 }
 
 // link reports whether the contents are on this auditor's branch. After a lost disk only the log may know.
 func (s sitting) link(ctx context.Context) bool {
-	c := s.volumes.Of(s.id).Contents
+	c := s.contents.Of(s.id)
 	if c == nil || c.IsOn(s.mirror) {
 		return true
 	}
-	if s.catchUp(ctx); !c.IsOn(s.mirror) {
+	s.catchUp(ctx)
+	if !c.IsOn(s.mirror) {
 		asking, cancel := context.WithTimeout(ctx, longestPause)
 		defer cancel()
 		if s.mirror.Fetch(asking, c.End) != nil || !c.IsOn(s.mirror) {
@@ -167,64 +214,26 @@ func (s sitting) link(ctx context.Context) bool {
 		}
 	}
 	s.announce(ctx)
-	return c == s.volumes.Of(s.id).Contents
-}
-
-// renew asks again for every promise, and so replaces the holders that are gone. A page that has not counted for a whole lease is given up.
-func (s sitting) renew(ctx context.Context, c *almanac.Contents) {
-	began, labels := time.Now(), slices.Clone(c.Labels)
-	s.renewedAt = began
-	var errands []*errand
-	for i := range slices.Backward(labels) {
-		if labels[i].Heads > 0 {
-			errands = append(errands, &errand{label: &labels[i]})
-		}
-	}
-	s.place(ctx, errands, rand.Uint64()|1)
-	unplaced, isCutOff := map[almanac.Digest]time.Time{}, s.isCutOff(errands, began)
-	for _, e := range errands {
-		since, before := s.unplaced[e.label.Digest]
-		switch {
-		case e.label.Counts():
-		case !before || isCutOff:
-			unplaced[e.label.Digest] = began
-		case began.Sub(since) < almanac.Lease:
-			unplaced[e.label.Digest] = since
-		default:
-			*e.label = almanac.Label{Range: e.label.Range, Hash: e.label.Hash}
-		}
-	}
-	if len(s.unplaced) == 0 || len(unplaced) < len(s.unplaced) {
-		s.troubled = began
-	} else if isCutOff && began.Sub(s.troubled) > longestPause {
-		s.troubled = began.Add(-longestPause)
-	}
-	if s.unplaced, s.renewAt = unplaced, began.Add(renewalPause); len(unplaced) > 0 {
-		s.renewAt = time.Now().Add(min(time.Since(s.troubled)+shortestPause, renewalPause))
-	}
-	s.publish(ctx, c.End, labels, began.Add(almanac.Lease))
+	return c == s.contents.Of(s.id)
 }
 
 // publish signs new contents. Labels that have changed have no serial yet.
-func (s sitting) publish(ctx context.Context, end head.Tree, labels []almanac.Label, until time.Time) {
-	old := s.volumes.Of(s.id).Contents
-	if old == nil || old.Version.Life != s.life { // Followers must not lay these labels over an earlier run's.
-		s.life = rand.Uint64() | 1
+func (s sitting) publish(ctx context.Context, end head.Tree, labels []almanac.Label) {
+	if old := s.contents.Of(s.id); old == nil || old.Version.Life != s.life { // Followers must not lay these labels over an earlier run's.
+		s.life = newLife()
 	}
+	// The time makes these newer also than contents that this auditor has never seen.
+	serial := max(s.serial+1, uint64(clock.Now().UnixMilli()))
 	c := &almanac.Contents{Labels: labels, Title: almanac.Title{
-		Log: s.id, Version: almanac.Version{Life: s.life, Serial: 1}, End: end,
-		Keys: almanac.KeysOf(s.log), Roster: almanac.RosterOf(s.directory), Editor: s.env.Self,
+		Log: s.id, Version: almanac.Version{Life: s.life, Serial: serial}, End: end, Keys: almanac.KeysOf(s.log), Editor: s.env.Self,
 	}}
-	if old != nil {
-		c.Version.Serial += old.Version.Serial
-	}
 	for i := range labels {
 		if labels[i].Serial == 0 {
-			labels[i].Serial = c.Version.Serial
+			labels[i].Serial = serial
 		}
 	}
 	c.Sign(s.env.Key)
-	s.keep(almanac.Volume{Contents: c, Until: until})
+	s.keep(c)
 	s.announce(ctx)
 }
 
@@ -233,7 +242,7 @@ func (s sitting) announce(ctx context.Context) {
 	defer cancel()
 	var calling sync.WaitGroup
 	for _, name := range s.judge.Mirrors.OtherAuditors() {
-		calling.Go(func() { _, _ = announce.Call(ctx, s.env.Net, name, s.id) }) // The next renewal makes up for a failure.
+		calling.Go(func() { _, _ = announce.Call(ctx, s.env.Net, name, s.id) }) // The next sweep makes up for a failure.
 	}
 	calling.Wait()
 }

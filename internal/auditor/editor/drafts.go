@@ -1,39 +1,33 @@
 package editor
 
 import (
+	"cmp"
 	"context"
-	"maps"
 	"slices"
 	"sync"
+	"time"
 
-	"keelstone.example/treepollen/head"
-	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/kv"
-	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/shared/almanac"
 	"keelstone.example/treepollen/internal/shared/entry"
 	"keelstone.example/treepollen/internal/shared/feed"
 	"keelstone.example/treepollen/internal/shared/ledger"
-	"keelstone.example/treepollen/internal/shared/mirror"
 )
 
-// askBridges gives the proofs of heads that the auditor has suggested, or nil for those that it lacks.
-const askBridges peer.Method[bridgesRequest, []*mirror.Bridge] = "almanac.bridges"
-
-type bridgesRequest struct {
-	Log  head.LogID
-	Tip  head.Tree
-	Keys []feed.Key
-}
-
+// Work is in units of one head that a relay fetches, verifies and writes.
 const (
-	// A page is bound once the heads that it lacks have come up often enough to have paid for it:
-	// repeatsPerHead times for each head that its holders must verify, and repeatsPerPage more.
-	repeatsPerHead, repeatsPerPage = 2, 256
-	// Public heads never come up, and are bound publicPerPage at a time.
-	publicPerPage = 128
-	// maxAtOnce bounds the new heads of one binding, and bridgesAtOnce those of one message.
-	maxAtOnce, bridgesAtOnce = 8192, 1024
+	// pageWork is that of a page beside its heads, and tripWork that of all nodes for a head that comes up.
+	pageWork, tripWork = 40, 40
+	// The editor opens openedPerWork heads of an old page for one unit.
+	openedPerWork = 8
+	// One binding has leastWork, and workPerHead more for each head that the log may sign in an hour, up to mostWork.
+	// With one in each sweepPause, a log takes under 1% of a relay's core.
+	leastWork, workPerHead, mostWork = 4096, 3, 24_000
+
+	// Between sweeps, a page needs at least these repeats, however small the network is.
+	leastRepeatsPerHead, leastRepeatsPerPage = 2, 256
+	// Public heads never come up. Between sweeps they are bound publicPerPage at a time.
+	publicPerPage, maxPublic = 512, 8192
 	// maxDraftBytes bounds a log's drafts, each with draftBytes beside its checkpoint.
 	maxDraftBytes, draftBytes = 8 << 20, 128
 )
@@ -66,7 +60,7 @@ func (ds *drafts) add(from string, s *suggestion) {
 		d = &draft{checkpoint: string(s.Checkpoint), size: tree.N}
 		ds.all[d.checkpoint], ds.bytes = d, ds.bytes+len(d.checkpoint)+draftBytes
 	}
-	d.from, d.repeats = from, d.repeats+min(max(s.Repeats, 0), 1<<20)
+	d.from, d.repeats = from, d.repeats+min(max(s.Repeats, 1), 1<<20)
 }
 
 // makeRoom forgets the drafts that have come up least.
@@ -104,55 +98,95 @@ func (ds *drafts) clear() {
 	ds.all, ds.bytes = nil, 0
 }
 
-// byLabel puts those beyond all labels at len(labels).
-func (ds *drafts) byLabel(labels []almanac.Label) map[int][]draft {
+// A group has the drafts of one label, or with at beyond all labels, those above them.
+type group struct {
+	at            int
+	drafts        []draft
+	repeats, work int
+}
+
+// grouped leaves out the drafts with fewer than least repeats.
+func (ds *drafts) grouped(labels []almanac.Label, least int) (groups []*group) {
 	ds.mu.Lock()
 	defer ds.mu.Unlock()
-	groups := map[int][]draft{}
+	byLabel := map[int]*group{}
 	for _, d := range ds.all {
+		if d.repeats < least {
+			continue
+		}
 		at := almanac.At(labels, d.size)
-		groups[at] = append(groups[at], *d)
+		g := byLabel[at]
+		if g == nil {
+			g = &group{at: at, work: pageWork}
+			if at < len(labels) {
+				bound, _ := almanac.Total(labels[at].Pages)
+				g.work += bound / openedPerWork
+			}
+			byLabel[at], groups = g, append(groups, g)
+		}
+		g.drafts, g.repeats, g.work = append(g.drafts, *d), g.repeats+d.repeats, g.work+1
 	}
 	return groups
 }
 
-// pay reports whether some drafts are worth binding with so many heads that are bound already.
-func pay(some []draft, bound int) bool {
-	repeats := 0
-	for _, d := range some {
-		repeats += d.repeats
+// due chooses the drafts to bind, those first that save most for their work. Between sweeps it takes only
+// those whose trips have cost as much as their page will at all relays.
+func (b *binding) due(ctx context.Context, sweeps bool) (due []draft) {
+	relays, perHead, perPage := len(b.directory.Relays()), 0, 0
+	if !sweeps {
+		perHead, perPage = max(leastRepeatsPerHead, relays/tripWork), max(leastRepeatsPerPage, relays*pageWork/tripWork)
 	}
-	return repeats >= repeatsPerHead*(len(some)+bound)+repeatsPerPage
+	groups := b.drafts.grouped(b.old, perHead)
+	groups = slices.DeleteFunc(groups, func(g *group) bool { return g.repeats < perHead*len(g.drafts)+perPage })
+	slices.SortFunc(groups, func(x, y *group) int { return cmp.Or(cmp.Compare(y.repeats*x.work, x.repeats*y.work), y.at-x.at) })
+	left, extends := min(leastWork+workPerHead*b.log.HeadsPerHour, mostWork), false
+	for _, g := range groups {
+		if left <= 0 {
+			break
+		}
+		slices.SortFunc(g.drafts, func(x, y draft) int { return y.repeats - x.repeats })
+		due = append(due, b.unbound(ctx, g.at, g.drafts[:min(len(g.drafts), left)])...)
+		left, extends = left-g.work, extends || g.at == len(b.old)
+	}
+	// The end must not pass a public head by.
+	if public := b.publicAbove(b.end.N); sweeps || extends || len(public) >= publicPerPage {
+		if len(public) == maxPublic {
+			due = slices.DeleteFunc(due, func(d draft) bool { return d.size > public[maxPublic-1].size })
+		}
+		due = append(due, public...)
+	}
+	return due
 }
 
-// due takes the drafts that are worth a page, and opens the pages that they go into.
-func (b *binding) due(ctx context.Context) (due []draft) {
-	groups := b.drafts.byLabel(b.old)
-	if public, beyond := b.publicAbove(b.end.N), groups[len(b.old)]; len(public) >= publicPerPage || pay(beyond, 0) {
-		due = slices.Concat(public, beyond)
+// unbound returns those of a label's drafts that its pages lack, and have room for. Relays that lack a page send up the heads that are in it.
+func (b *binding) unbound(ctx context.Context, at int, some []draft) []draft {
+	if at == len(b.old) {
+		return some
 	}
-	for _, at := range slices.Backward(slices.Sorted(maps.Keys(groups))) {
-		some := groups[at]
-		if at == len(b.old) || len(due) >= maxAtOnce || !pay(some, b.old[at].Heads) {
-			continue
-		}
-		// Relays that lack a page send up the heads that are in it.
+	label := &b.old[at]
+	if label.Range.Hi() <= b.floor && time.Now().Before(b.floorEnds) {
 		b.drafts.forget(some)
-		bound, ok := b.read(ctx, &b.old[at])
-		has := map[string]bool{}
-		for _, checkpoint := range bound {
-			has[string(checkpoint)] = true
-		}
-		if some = slices.DeleteFunc(some, func(d draft) bool { return has[d.checkpoint] }); ok && pay(some, len(bound)) {
-			due = append(due, some...)
-		} else if ok {
-			for _, d := range some {
-				b.drafts.add(d.from, &suggestion{Checkpoint: []byte(d.checkpoint), Repeats: d.repeats})
-			}
+		return nil
+	}
+	bound, ok := b.read(ctx, label.Range, label.Pages)
+	if !ok {
+		return nil
+	}
+	has, ofSize := map[string]bool{}, map[int64]int{}
+	for _, h := range bound {
+		has[string(h.checkpoint)] = true
+		ofSize[h.size]++
+	}
+	var lacking, needless []draft
+	for _, d := range some {
+		if has[d.checkpoint] || ofSize[d.size] >= almanac.MaxOfOneSize {
+			needless = append(needless, d)
+		} else {
+			lacking = append(lacking, d)
 		}
 	}
-	b.drafts.forget(due)
-	return due
+	b.drafts.forget(needless)
+	return lacking
 }
 
 // publicAbove returns the heads that relays have settled, if they are on the branch.
@@ -161,77 +195,7 @@ func (s sitting) publicAbove(size int64) (public []draft) {
 		if body, err := entry.Decode(record.Body); err == nil && ledger.VerdictOf(record) == ledger.Consistent && s.judge.IsAtRelays(record) {
 			public = append(public, draft{checkpoint: string(body.Checkpoint), size: entry.SizeOf(record.Key), from: s.env.Self})
 		}
-		return len(public) < maxAtOnce
+		return len(public) < maxPublic
 	})
 	return public
-}
-
-// A proven head has a bridge, which may lead to another branch.
-type proven struct {
-	head.Head
-	bridge mirror.Bridge
-}
-
-// vet verifies drafts, leaves out those beyond their log's budget, and gets the others' proofs.
-func (s sitting) vet(ctx context.Context, due []draft) (sound []proven) {
-	var heads []head.Head
-	var pacer clock.Pacer
-	from := map[head.ID]string{}
-	for _, d := range due {
-		pacer.Pace()
-		if h, err := s.directory.Logs().Open([]byte(d.checkpoint)); err == nil && h.LogID() == s.id && isBindable(h) && from[h.ID()] == "" {
-			heads, from[h.ID()] = append(heads, h), d.from
-		}
-	}
-	byAuditor := map[string][]head.Head{}
-	for _, h := range s.judge.WithinBudget(ctx, s.log, heads) {
-		byAuditor[from[h.ID()]] = append(byAuditor[from[h.ID()]], h)
-	}
-	for auditor, heads := range byAuditor {
-		for some := range slices.Chunk(heads, bridgesAtOnce) {
-			bridges, err := s.bridgesAt(ctx, auditor, some)
-			if err != nil || len(bridges) != len(some) {
-				break
-			}
-			for i, bridge := range bridges {
-				if bridge != nil && bridge.From == some[i].Tree() {
-					sound = append(sound, proven{some[i], *bridge})
-				}
-			}
-		}
-	}
-	return sound
-}
-
-func (s sitting) bridgesAt(ctx context.Context, auditor string, heads []head.Head) ([]*mirror.Bridge, error) {
-	tip, _ := s.mirror.Tip()
-	request := bridgesRequest{Log: s.id, Tip: tip.Tree()}
-	for _, h := range heads {
-		request.Keys = append(request.Keys, entry.HeadKey(h))
-	}
-	if auditor == s.env.Self {
-		return s.serveBridges(ctx, auditor, request)
-	}
-	ctx, cancel := context.WithTimeout(ctx, almanac.CallLimit)
-	defer cancel()
-	return askBridges.Call(ctx, s.env.Net, auditor, request)
-}
-
-func (e *Editor) serveBridges(_ context.Context, _ string, request bridgesRequest) ([]*mirror.Bridge, error) {
-	m := e.judge.Mirrors.Of(request.Log)
-	if _, err := e.deskFor(request.Log); err != nil || m == nil || len(request.Keys) > bridgesAtOnce {
-		return nil, peer.ErrMalformed
-	}
-	bridges := make([]*mirror.Bridge, len(request.Keys))
-	var pacer clock.Pacer
-	for i, key := range request.Keys {
-		pacer.Pace()
-		if bridge, ok := m.BridgeTo(max(entry.SizeOf(key), 0), request.Tip); ok {
-			bridges[i] = &bridge
-		} else if kept, held := e.judge.Homes.Get(key); held {
-			body, _ := entry.Decode(kept.Body)
-			bridges[i] = body.Bridge
-		}
-	}
-	return bridges, nil
 }

@@ -1,10 +1,10 @@
 // Package editor is an auditor's part of the almanac.
 //
 // Each log has one editor: the first of three auditors that is up. The others tell it which heads keep coming up
-// (repeats.go). It binds those, and the public ones, once a page would pay (drafts.go, binding.go), has relays
-// promise to keep the pages (placing.go), and signs the contents. Every auditor keeps a copy of those for its relays.
+// (repeats.go). It binds those and the public ones (drafts.go, binding.go), gives each new page to a few relays (giving.go),
+// and signs the contents (desk.go). Every auditor keeps a copy of those for its relays.
 //
-// Promises are made to no editor in particular, so two editors at once only waste some work.
+// Two editors at once only waste some work: the later contents win.
 package editor
 
 import (
@@ -27,27 +27,51 @@ import (
 // announce tells an auditor that the caller has news of a log.
 const announce peer.Method[head.LogID, struct{}] = "almanac.announce"
 
-// absentAfter is how long an editor may be down before the next takes over.
-const absentAfter = time.Minute
+const (
+	// absentAfter is how long an editor may be down before the next takes over.
+	absentAfter = time.Minute
+	// A relay that has failed is not asked for shunTime.
+	shunTime = 30 * time.Second
+)
 
 // Editor is one auditor's work on the almanac.
 type Editor struct {
-	env     host.Env
-	judge   *judge.Judge
-	volumes *almanac.Set
-	repeats repeats
-	desks   sync.Map
+	env      host.Env
+	judge    *judge.Judge
+	contents *almanac.Set
+	fetcher  almanac.Fetcher
+	repeats  repeats
+	desks    sync.Map
 }
 
 // New answers other nodes.
 func New(env host.Env, j *judge.Judge) *Editor {
-	e := &Editor{env: env, judge: j, volumes: almanac.NewSet(env, j.Mirrors), repeats: repeats{filled: clock.NewSignal()}}
-	e.volumes.Serve(func(log head.LogID) <-chan struct{} { return e.deskOf(log).caughtUp })
+	e := &Editor{
+		env: env, judge: j, contents: almanac.NewSet(env, j.Mirrors),
+		fetcher: almanac.Fetcher{Net: env.Net, ShunTime: shunTime}, repeats: repeats{filled: clock.NewSignal()},
+	}
+	e.contents.Serve(e.awaitCaughtUp)
 	announce.Handle(env.ForAuditors(), e.serveAnnounce)
 	suggest.Handle(env.ForAuditors(), e.serveSuggest)
 	askBridges.Handle(env.ForAuditors(), e.serveBridges)
 	j.AnswerForBudgets()
 	return e
+}
+
+// awaitCaughtUp holds a relay back, which could else take the almanac for empty.
+func (e *Editor) awaitCaughtUp(ctx context.Context, from string) error {
+	d := e.env.Directory.Get()
+	if caller, _ := d.Node(from); caller.Role == directory.Auditor {
+		return nil
+	}
+	for _, log := range d.Logs().All() {
+		select {
+		case <-e.deskOf(log.ID()).caughtUp:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
 }
 
 // Run keeps a desk for each log until ctx ends. That of a log which leaves the directory idles.

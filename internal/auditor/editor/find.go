@@ -15,44 +15,60 @@ import (
 
 const (
 	quoteLimit = 500 * time.Millisecond
-	// rivalTries is how often the rivals of a fork are sought while a page's holders do not answer.
+	// rivalTries is how often the rivals of a fork are sought while the relays do not answer.
 	rivalTries = 60
 	// So many of a log's unresolved heads are compared with the almanac after each pause.
 	comparedAtOnce, comparePause = 256, 10 * time.Second
 )
 
 // Find returns the almanac's heads of one size, since pages outlast the copies at the homes.
-// It is sure that there are none only if more holders say so than may lie.
 func (e *Editor) Find(ctx context.Context, log *head.Log, size int64) (heads []head.Head, sure bool) {
-	d, v := e.env.Directory.Get(), e.volumes.Of(log.ID())
-	if v.Contents == nil || v.Counting(size) == nil {
+	c := e.contents.Of(log.ID())
+	label := c.LabelOf(size)
+	if label == nil {
 		return nil, true
 	}
-	label, denials := v.Counting(size), 0
-	for _, holder := range label.HoldersIn(d) {
+	sure = true
+	for _, page := range label.Pages {
+		found, isSure := e.findIn(ctx, log, c, page.Digest, size)
+		heads, sure = append(heads, found...), sure && isSure
+	}
+	return heads, sure || len(heads) > 0
+}
+
+// findIn is sure that a page has no such head if more relays say so than may lie, or if all but so many have dropped the page.
+func (e *Editor) findIn(ctx context.Context, log *head.Log, c *almanac.Contents, page almanac.Digest, size int64) (heads []head.Head, sure bool) {
+	d, label := e.env.Directory.Get(), c.LabelOf(size)
+	denials, silent := 0, 0
+	for _, relay := range e.fetcher.Sources(d, log.ID(), label.Range) {
 		call, cancel := context.WithTimeout(peer.Brief(ctx), quoteLimit)
-		excerpt, err := almanac.Quote.Call(call, e.env.Net, holder, almanac.Citation{Digest: label.Digest, Size: size})
-		if cancel(); err != nil {
+		excerpt, err := almanac.Quote.Call(call, e.env.Net, relay, almanac.Citation{Digest: page, Size: size})
+		cancel()
+		if err != nil {
+			silent++
+		}
+		if err != nil || excerpt == nil {
 			continue
 		}
-		if found := v.Read(label, excerpt, log.Origin, size); found != nil {
+		if found := c.Read(label, *excerpt, log.Origin, size); found != nil {
 			for _, checkpoint := range found.Checkpoints {
 				if h, err := d.Logs().Open(checkpoint); err == nil {
 					heads = append(heads, h)
 				}
 			}
 		}
-		if denials++; len(heads) > 0 || denials > d.Sizing().F {
+		denials++
+		if len(heads) > 0 || denials > d.Sizing().F {
 			return heads, true
 		}
 	}
-	return nil, !v.IsLeased()
+	return nil, silent <= d.Sizing().F
 }
 
 // IsConsistent reports whether a log's almanac is on this auditor's branch.
 func (e *Editor) IsConsistent(log head.LogID) bool {
-	v, m := e.volumes.Of(log), e.judge.Mirrors.Of(log)
-	return v.Contents != nil && m != nil && v.IsOn(m)
+	c, m := e.contents.Of(log), e.judge.Mirrors.Of(log)
+	return c != nil && m != nil && c.IsOn(m)
 }
 
 // publishRivals brings out the almanac's heads that have the size of a fork. Relays acknowledge those, so they would never come up.
@@ -62,7 +78,7 @@ func (e *Editor) publishRivals(ctx context.Context) {
 		d := e.env.Directory.Get()
 		for _, log := range d.Logs().All() {
 			count, _ := e.judge.ForkCount(log.ID())
-			if count == done[log.ID()] || !e.volumes.Of(log.ID()).IsLeased() || !slices.Contains(candidates(d, log.ID()), e.env.Self) {
+			if count == done[log.ID()] || e.contents.Of(log.ID()) == nil || !slices.Contains(candidates(d, log.ID()), e.env.Self) {
 				continue
 			}
 			if e.seekRivals(ctx, log, tries) {
@@ -95,7 +111,7 @@ func (e *Editor) compareUnresolved(ctx context.Context) {
 	after := map[head.LogID]feed.Key{}
 	for clock.AwaitBeat(ctx, comparePause) {
 		for _, log := range e.env.Directory.Get().Logs().All() {
-			if e.volumes.Of(log.ID()).Contents == nil {
+			if e.contents.Of(log.ID()) == nil {
 				continue
 			}
 			keys := e.judge.Unresolved(log.ID(), after[log.ID()], comparedAtOnce)

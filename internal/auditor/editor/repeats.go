@@ -6,13 +6,16 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/shared/almanac"
+	"keelstone.example/treepollen/internal/shared/entry"
 )
 
-// suggest tells an editor of heads that have come up more than once.
+// suggest tells an editor of heads that have come up. Repeats is zero for one that came once.
 const suggest peer.Method[[]*suggestion, struct{}] = "almanac.suggest"
 
 type suggestion struct {
@@ -25,13 +28,17 @@ type suggestion struct {
 const (
 	suggestPause = 3 * time.Second
 	// maxSuggested bounds the bytes of checkpoints in one pause.
-	maxSuggested = 2 << 20
+	maxSuggested = 1 << 20
 	seenSlots    = 1 << 18
 	// A log that may sign more than maxHeadsPerHour gives each client a head of its own.
 	maxHeadsPerHour = 36_000
+	// Of a log's heads that came only once, one may enter in each loneEvery, and loneBurst at a time.
+	loneEvery, loneBurst = 30 * time.Second, 32
 )
 
-// repeats has the heads that came up again since the last pause. Most heads of a new network come once, and cost only a slot.
+func newLoneQuota() *rate.Limiter { return rate.NewLimiter(rate.Every(loneEvery), loneBurst) }
+
+// repeats has the heads to suggest after this pause. Most heads of a new network come once, and cost only a slot.
 type repeats struct {
 	mu     sync.Mutex
 	seen   []uint32
@@ -49,20 +56,38 @@ func (e *Editor) Receipted(h head.Head) {
 	if !isBindable(h) {
 		return
 	}
-	r, id := &e.repeats, h.ID()
+	if e.repeats.sight(h.ID()) || e.isCurrent(h) {
+		e.repeats.add(h, 1)
+	} else if e.deskOf(h.LogID()).toSuggest.Allow() {
+		e.repeats.add(h, 0)
+	}
+}
+
+// isCurrent reports whether a head has gone to every relay, and so will not come up again.
+func (e *Editor) isCurrent(h head.Head) bool {
+	record, isPublic := e.judge.Feed.Get(entry.HeadKey(h))
+	return isPublic && e.judge.IsAtRelays(record)
+}
+
+// sight reports whether a head has been here before.
+func (r *repeats) sight(id head.ID) (again bool) {
 	slot, mark := binary.BigEndian.Uint32(id[:])%seenSlots, binary.BigEndian.Uint32(id[4:])
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.seen == nil {
 		r.seen, r.heads = make([]uint32, seenSlots), map[head.ID]*suggestion{}
 	}
-	switch s := r.heads[id]; {
-	case s != nil:
-		s.Repeats++
-	case r.seen[slot] != mark:
-		r.seen[slot] = mark
-	case r.bytes < maxSuggested:
-		r.heads[id], r.bytes = &suggestion{Log: h.LogID(), Checkpoint: h.Bytes(), Repeats: 1}, r.bytes+len(h.Bytes())
+	again, r.seen[slot] = r.seen[slot] == mark, mark
+	return again
+}
+
+func (r *repeats) add(h head.Head, times int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if s := r.heads[h.ID()]; s != nil {
+		s.Repeats += times
+	} else if r.bytes < maxSuggested {
+		r.heads[h.ID()], r.bytes = &suggestion{Log: h.LogID(), Checkpoint: h.Bytes(), Repeats: times}, r.bytes+len(h.Bytes())
 		r.filled.Raise()
 	}
 }
@@ -105,8 +130,10 @@ func (e *Editor) serveSuggest(_ context.Context, from string, suggestions []*sug
 		if err != nil {
 			return struct{}{}, err
 		}
-		d.drafts.add(from, s)
-		d.stirred.Raise()
+		if s.Repeats > 0 || d.toBind.Allow() {
+			d.drafts.add(from, s)
+			d.stirred.Raise()
+		}
 	}
 	return struct{}{}, nil
 }

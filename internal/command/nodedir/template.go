@@ -32,7 +32,7 @@ func (c Config) text() []byte {
 	set("trusted_proxies", append([]netip.Prefix{}, c.TrustedProxies...), `Front proxies whose X-Forwarded-For is believed, such as "10.0.0.0/8".`)
 	set("tls_cert", c.TLSCert, "PEM files for HTTPS on the public port. Empty means plain HTTP.")
 	set("tls_key", c.TLSKey, "")
-	set("disk_budget", formatSize(c.DiskBudget), `The size at which covered heads are folded early, such as "2GiB". Empty takes the default.`)
+	set("disk_budget", formatSize(c.DiskBudget), `The size at which covered heads are folded early, such as "2GiB". The almanac takes up to half. Empty takes the default.`)
 	set("fill_with_hashes", c.FillWithHashes, "Whether a relay keeps the logs' hashes while its budget has room, and not for an hour only.")
 	set("keep_heads_hours", c.KeepHeadsHours, "How long a relay keeps settled heads. 0 takes the directory's window.")
 	set("log_level", strings.ToLower(c.LogLevel.String()), "debug, info, warn or error; text or json.")

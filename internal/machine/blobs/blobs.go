@@ -18,6 +18,8 @@ type Store interface {
 	// ReadAt fills p, or fails.
 	ReadAt(name string, p []byte, offset int64) error
 	Delete(name string) error
+	// Free is how many more bytes of blobs the disk could take.
+	Free() int64
 	// Veil hides how long some reads take, which shows whether anyone has read the same bytes before.
 	// Call it before them, and lift after them.
 	Veil(reads int) (lift func())
@@ -63,5 +65,8 @@ func (s inStore) Delete(name string) error {
 	s.Write(&b)
 	return nil
 }
+
+// Free is the same on every machine.
+func (inStore) Free() int64 { return 1 << 40 }
 
 func (inStore) Veil(int) func() { return func() {} }

@@ -55,12 +55,25 @@ func (f *Folder) Put(name string, data []byte) error {
 	if err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
-	if usage, err := vfs.Default.GetDiskUsage(f.dir); err == nil && usage.AvailBytes < reserve {
+	if f.Free() < int64(len(data)) {
 		return errors.New("the disk is nearly full")
 	}
 	f.opened.Store(nil) // The folder may have been replaced.
 	kv.Syncs.Add(2)     // the file and the folder
 	return safefile.Replace(f.path(name), data, 0o600)
+}
+
+// Free implements Store. A disk that does not say is taken to have unknownFree.
+func (f *Folder) Free() int64 {
+	const unknownFree = 400 << 20
+	usage, err := vfs.Default.GetDiskUsage(f.dir)
+	if err != nil { // The folder may be yet to come.
+		usage, err = vfs.Default.GetDiskUsage(filepath.Dir(f.dir))
+	}
+	if err != nil {
+		return unknownFree
+	}
+	return int64(usage.AvailBytes) - reserve
 }
 
 // Delete implements Store.

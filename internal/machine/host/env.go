@@ -51,7 +51,7 @@ type Env struct {
 	// Memory is a relay's limit in bytes, from which its bounds follow. Zero means DefaultMemory.
 	Memory int64
 	// DiskBudget is the size in bytes past which a relay folds heads early.
-	// Zero means DefaultDiskBudget.
+	// Zero means DefaultDiskBudget for the store, and room for the almanac beside it.
 	DiskBudget int64
 	// FillWithHashes has a relay keep every hash while its disk budget has room, and not for an
 	// hour only. More heads then get their proof, and more backdated tags their refusal, at the

@@ -1,12 +1,13 @@
 package library
 
 import (
+	"slices"
 	"sync"
-	"time"
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/shared/almanac"
 	"keelstone.example/treepollen/internal/shared/entry"
+	"keelstone.example/treepollen/internal/shared/heartbeat"
 )
 
 // usualExcerpt has room for two blocks of heads that are far apart.
@@ -14,13 +15,14 @@ const usualExcerpt = 12 << 10
 
 var buffers = sync.Pool{New: func() any { return new([usualExcerpt]byte) }}
 
-// A lead is a page here that would have the head of a query.
+// A lead is a page here that may have the head of a query.
 type lead struct {
-	*almanac.Query
+	query    int
 	log      *head.Log
 	size     int64
 	contents *almanac.Contents
 	label    *almanac.Label
+	page     almanac.Digest
 	index    *almanac.Index
 }
 
@@ -32,9 +34,9 @@ func (l *Library) Recall(queries []almanac.Query) {
 	}
 	leads := make([]lead, 0, 8) // on the stack
 	for i := range queries {
-		if found, ok := l.leadFor(c, &queries[i]); ok {
-			leads = append(leads, found)
-		}
+		before := len(leads)
+		leads = l.appendLeads(leads, c, i, &queries[i])
+		l.putSafestFirst(leads[before:])
 	}
 	if len(leads) == 0 {
 		return
@@ -43,53 +45,60 @@ func (l *Library) Recall(queries []almanac.Query) {
 	buffer, _ := buffers.Get().(*[usualExcerpt]byte)
 	defer buffers.Put(buffer)
 	for _, at := range leads {
-		if excerpt, err := l.shelf.excerpt(at.label.Digest, at.index, at.size, buffer[:]); err == nil {
-			log, size, page := at.log.ID(), at.size, at.label.Digest
-			at.Page = page
-			at.HasCopiesSince = func(since time.Time) bool { return l.stillCounts(log, size, page, since) }
-			at.OfSize, at.LacksCopies = at.contents.Read(at.label, excerpt, at.log.Origin, at.size), !l.hasCopies(c, at.label, time.Time{})
-			if at.Match(c.Logs()) && !at.LacksCopies {
-				l.recalled.Inc()
-			}
+		q := &queries[at.query]
+		if q.Entry != nil {
+			continue
+		}
+		if excerpt, err := l.shelf.excerpt(at.page, at.index, at.size, buffer[:]); err == nil {
+			q.Add(at.contents.Read(at.label, excerpt, at.log.Origin, at.size), at.page)
+		}
+		if q.Match(c.Logs()) {
+			l.recalled.Inc()
 		}
 	}
+}
+
+// putSafestFirst chooses between a page and the one that has replaced it, by how many neighbours have each.
+func (l *Library) putSafestFirst(leads []lead) {
+	if len(leads) < 2 || leads[0].contents == leads[len(leads)-1].contents {
+		return
+	}
+	holders := func(at lead) int { return len(l.heartbeat.Holders(heartbeat.PageKey(at.page))) }
+	slices.SortStableFunc(leads, func(a, b lead) int { return holders(b) - holders(a) })
 }
 
 // MayRecall reports, from memory, whether a page here is likely to have a checkpoint.
 func (l *Library) MayRecall(raw []byte) bool {
 	c := l.catalog.Load()
-	if len(c.volumes) == 0 {
-		return false
-	}
-	_, ok := l.leadFor(c, &almanac.Query{Raw: raw})
-	return ok
+	return len(c.volumes) > 0 && len(l.appendLeads(make([]lead, 0, almanac.MaxStack), c, 0, &almanac.Query{Raw: raw})) > 0
 }
 
-// Covers reports whether a size is in the range of a page that is here and counts.
+// Covers reports whether a size is in a range that has pages, and all of them are here.
 func (l *Library) Covers(log head.LogID, size int64) bool {
-	v := l.catalog.Load().volumes[log]
-	return v.IsLeased() && v.Counting(size) != nil && l.shelf.get(v.Counting(size).Digest) != nil
+	label := l.catalog.Load().latest(log).LabelOf(size)
+	return label != nil && len(label.Pages) > 0 && !slices.ContainsFunc(label.Pages, func(p almanac.Page) bool { return l.shelf.get(p.Digest) == nil })
 }
 
-func (l *Library) leadFor(c *catalog, q *almanac.Query) (found lead, ok bool) {
-	found = lead{Query: q, log: q.Head.Log(), size: q.Head.Size()}
+func (l *Library) appendLeads(leads []lead, c *catalog, number int, q *almanac.Query) []lead {
+	log, size := q.Head.Log(), q.Head.Size()
 	if q.Head.IsZero() {
 		origin, tree, claims := entry.Claim(q.Raw)
-		if found.log, ok = c.Logs().ByOrigin(string(origin)); !claims || !ok {
-			return found, false
+		claimed, listed := c.Logs().ByOrigin(string(origin))
+		if !claims || !listed {
+			return leads
 		}
-		found.size = tree.N
+		log, size = claimed, tree.N
 	}
-	v := c.volumes[found.log.ID()]
-	if !v.IsLeased() {
-		return found, false
+	for _, contents := range c.volumes[log.ID()] {
+		label := contents.LabelOf(size)
+		if label == nil {
+			continue
+		}
+		for _, p := range label.Pages {
+			if index := l.shelf.get(p.Digest); index != nil && index.MayHave(size) {
+				leads = append(leads, lead{number, log, size, contents, label, p.Digest, index})
+			}
+		}
 	}
-	if found.contents, found.label = v.Contents, v.Counting(found.size); found.label == nil {
-		return found, false
-	}
-	p := l.shelf.get(found.label.Digest)
-	if p != nil {
-		found.index = p.Index
-	}
-	return found, p != nil && p.MayHave(found.size)
+	return leads
 }

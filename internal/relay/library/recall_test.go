@@ -2,11 +2,11 @@ package library
 
 import (
 	"context"
-	"errors"
+	"crypto/ed25519"
 	"log/slog"
 	"math"
 	"math/rand/v2"
-	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -16,7 +16,6 @@ import (
 	"keelstone.example/treepollen/internal/machine/host/hosttest"
 	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/machine/must"
-	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/machine/quickverify"
 	"keelstone.example/treepollen/internal/rig/past"
 	"keelstone.example/treepollen/internal/rig/simlog"
@@ -33,6 +32,9 @@ type fixture struct {
 	tip    head.Head
 	mirror *mirror.Mirror
 	bound  *past.Almanac
+	serial uint64
+	// checks counts those of signatures.
+	checks atomic.Int64
 }
 
 // unveiled lets a benchmark time the work, and not the wait.
@@ -47,11 +49,12 @@ func newFixture(tb testing.TB, heads int) *fixture {
 		store := must.Get(kv.OpenDisk(tb.TempDir(), slog.New(slog.DiscardHandler)))
 		tb.Cleanup(func() { must.Do(store.Close()) })
 		env.Store, env.Pages = store, unveiled{blobs.NewFolder(tb.TempDir())}
-		env.Directory = directory.NewLive(c.Directory().WithVerifier(quickverify.Ed25519), nil)
+		env.Directory = directory.NewLive(c.Directory().WithVerifier(f.verify), nil)
 		f.Library = New(env, ledger.New(env, ledger.Options{}))
 		return nil
 	})
 	f.shelf.load()
+	close(f.shelf.checked)
 	epoch := f.sim.Config().Epoch
 	f.bound = must.Get(past.Bind(past.Config{
 		Folder: tb.TempDir(), Logs: f.logs(), Sims: []*simlog.Log{f.sim}, From: epoch.Add(-time.Duration(heads) * time.Second), To: epoch, Room: 1 << 40,
@@ -61,30 +64,47 @@ func newFixture(tb testing.TB, heads int) *fixture {
 	return f
 }
 
+func (f *fixture) verify(key ed25519.PublicKey) func(message, signature []byte) bool {
+	verify := quickverify.Ed25519(key)
+	return func(message, signature []byte) bool {
+		f.checks.Add(1)
+		return verify(message, signature)
+	}
+}
+
 func (f *fixture) logs() *head.Logs { return f.env.Directory.Get().Logs() }
 
 func (f *fixture) aged(seconds int) []byte {
 	return f.sim.HeadAt(f.sim.Config().Epoch.Add(-time.Duration(seconds) * time.Second)).Note
 }
 
-func (f *fixture) page(label *almanac.Label) []byte {
-	page := make([]byte, label.Bytes)
-	must.Do(blobs.NewFolder(f.bound.Folder).ReadAt(label.Digest.String(), page, 0))
+func (f *fixture) page(p almanac.Page) []byte {
+	page := make([]byte, p.Bytes)
+	must.Do(blobs.NewFolder(f.bound.Folder).ReadAt(p.Digest.String(), page, 0))
 	return page
 }
 
-// stockUp makes every page count, at a relay whose mirror is on a branch.
-func (f *fixture) stockUp(branch *simlog.Branch) {
+// list gives the contents to a relay whose mirror is on a branch.
+func (f *fixture) list(branch *simlog.Branch) {
 	v, tip := f.bound.Volumes[0], must.Get(f.logs().Open(branch.Sign(f.tip.Size()).Note))
 	f.mirror.Adopt(tip)
 	f.mirror.Graft(mirror.Bridge{From: branch.Tree(v.End.N), To: tip.Tree(), Proof: branch.Proof(v.End.N, tip.Size())})
-	for _, label := range f.bound.Pages() {
-		must.Do(f.shelf.add(v.Log, f.logs(), f.page(label)))
-		label.Holders = []uint16{0, 1, 2}
+	f.publish(v.Labels)
+}
+
+func (f *fixture) publish(labels []almanac.Label) *catalog {
+	v := f.bound.Volumes[0]
+	f.serial++
+	f.adopt(&almanac.Contents{Title: almanac.Title{Log: v.Log.ID(), Version: almanac.Version{Serial: f.serial}, End: v.End}, Labels: labels})
+	return f.open()
+}
+
+// stockUp gives it the pages too.
+func (f *fixture) stockUp(branch *simlog.Branch) {
+	for _, p := range f.bound.Pages() {
+		must.Do(f.store(f.tip.Log(), f.page(p)))
 	}
-	title := almanac.Title{Log: v.Log.ID(), End: v.End, Roster: almanac.RosterOf(f.env.Directory.Get())}
-	f.adopt(almanac.Volume{Contents: &almanac.Contents{Title: title, Labels: v.Labels}, Until: time.Now().Add(almanac.Lease)})
-	f.open()
+	f.list(branch)
 }
 
 func (f *fixture) recall(raw []byte) almanac.Query {
@@ -131,84 +151,6 @@ func TestACopyWithABadSignatureIsLeftToTheCheck(t *testing.T) {
 	}
 	if f.recall(append(good, "— witness.example AAAAAAAA\n"...)).Entry == nil {
 		t.Error("the good copy is not found beside a stranger's line")
-	}
-}
-
-func TestAFullRoomPromisesTheNewestPagesAndKeepsItsWord(t *testing.T) {
-	f := newFixture(t, 3000)
-	f.env.DiskBudget = 2 << 20
-	request := almanac.Request{Log: f.tip.LogID(), Renewal: 1}
-	for _, label := range f.bound.Pages() {
-		request.Pages = append([]almanac.Wanted{{Digest: label.Digest, Bytes: label.Bytes, Page: f.page(label)}}, request.Pages...)
-	}
-	if _, err := f.env.Mux.ServePeer(t.Context(), "relay-1", string(almanac.Keep), peer.Encode(request)); !errors.Is(err, peer.ErrNotForCaller) {
-		t.Error("a relay can ask for promises")
-	}
-	answers, kept := must.Get(f.serveKeep(t.Context(), "auditor-0", request)), f.shelf.size()
-	if answers[0] != almanac.Promised || answers[len(answers)-1] != almanac.NoRoom || kept > Room(f.env.DiskBudget) {
-		t.Fatalf("the answers are %v, with %d bytes kept", answers, kept)
-	}
-	f.env.DiskBudget = 1
-	for range 2 { // The second time after a restart.
-		c, _ := f.open()
-		if newStock(f.Library).plan(c); f.shelf.size() != kept {
-			t.Errorf("%d of %d promised bytes are left", f.shelf.size(), kept)
-		}
-		f.shelf = newShelf(f.env, f.shelf.heartbeat)
-		f.shelf.load()
-	}
-}
-
-// A holder answers for every relay, and counts the pages that it gives.
-type holder struct {
-	peer.Network
-	*fixture
-	given int
-}
-
-func (h *holder) Call(_ context.Context, _, _ string, request []byte) ([]byte, error) {
-	pages, digest := h.bound.Pages(), must.Get(peer.Decode[almanac.Digest](request))
-	h.given++
-	return peer.Encode(h.page(pages[slices.IndexFunc(pages, func(l *almanac.Label) bool { return l.Digest == digest })])), nil
-}
-
-func TestARelayFetchesOnlyThePagesThatPay(t *testing.T) {
-	f := newFixture(t, 3000)
-	f.stockUp(f.sim.Branch)
-	for _, digest := range f.shelf.digests() {
-		f.shelf.drop(digest)
-	}
-	source, s := &holder{fixture: f}, newStock(f.Library)
-	f.env.Net = source
-	fetched := func() int {
-		c, _ := f.open()
-		s.plan(c)
-		s.fill(t.Context(), c, time.Now().Add(time.Hour))
-		return source.given
-	}
-	if s.replaced = (time.Time{}); fetched() != 0 {
-		t.Error("a relay without clients fetches pages")
-	}
-	f.public.KeepHeads([]ledger.Public{{Head: must.Get(f.logs().Open(f.aged(2000))), Time: time.Now().Add(-2 * replacingAge).Unix()}})
-	if s.replaced = (time.Time{}); fetched() != 1 || !f.MayRecall(f.aged(2000)) {
-		t.Errorf("it has fetched %d pages, want the one that replaces its public head", source.given)
-	}
-	if f.handIns.Add(300); fetched() == 1 || source.given == len(f.bound.Pages()) {
-		t.Errorf("after a few clients it has fetched %d of %d pages", source.given, len(f.bound.Pages()))
-	}
-	if f.handIns.Add(1e6); fetched() != len(f.bound.Pages()) {
-		t.Errorf("after many it has fetched %d of %d", source.given, len(f.bound.Pages()))
-	}
-}
-
-func TestScrubbingGoesOnPastTheEndOfALap(t *testing.T) {
-	f := newFixture(t, 3000)
-	f.stockUp(f.sim.Branch)
-	s, pages := newStock(f.Library), f.shelf.digests()
-	s.unread, s.scrubbed = pages[1:], time.Now().Add(-longestPause)
-	must.Do(f.shelf.files.Delete(pages[0].String()))
-	if s.scrub(); f.shelf.get(pages[0]) != nil {
-		t.Errorf("a round with time for all %d pages has missed a lost one", len(pages))
 	}
 }
 

@@ -2,78 +2,64 @@ package library
 
 import (
 	"context"
-	"math"
-	"slices"
-	"sync"
+	"errors"
+	"fmt"
 	"time"
 
-	"keelstone.example/treepollen/head"
-	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/shared/almanac"
-	"keelstone.example/treepollen/internal/shared/directory"
+	"keelstone.example/treepollen/internal/shared/heartbeat"
 	"keelstone.example/treepollen/internal/shared/home"
 )
 
-// neighbourLimit bounds how long a silent neighbour delays a start.
-const neighbourLimit = 2 * time.Second
+const (
+	// For headStart a starting relay fetches also the pages that are safe elsewhere. The newest answer for most heads.
+	headStart = 2 * time.Second
+	// It waits up to patience for silent relays, who may be gone for good. The almanac only saves work.
+	patience = 30 * time.Minute
+	// Contents that have not come for followLimit, though auditors are in reach, are a problem.
+	followLimit = 10 * time.Minute
+)
 
-// restore fetches the pages that the relay has promised and lost, and reports whether it has all that may yet be had, and whether any is missing.
-// It goes by contents without a lease too: auditors forget that at a start, and other relays may still have it.
-func (s *stock) restore(ctx context.Context, c *catalog, heard []almanac.Volume) (whole, missing bool) {
-	for _, log := range c.Logs().All() {
-		heard = append(heard, s.volumes.Of(log.ID()))
+// restore makes the relay ready once it would be safe to replace the next one's disk. Any disk may be new.
+func (s *stock) restore(ctx context.Context, heard source) {
+	if s.Restored() || s.shelf.awaitChecked(ctx) != nil {
+		return
 	}
-	roster, whole := almanac.RosterOf(c.Directory), true
-	for _, v := range heard {
-		if v.Contents == nil || v.Roster != roster {
+	s.plan(s.planned, false) // The check may have found damage.
+	if len(s.missing) > 0 {
+		s.heartbeat.Ask()
+		s.fetcher.Pardon()
+	}
+	s.isWaiting = heard == fromNobody
+	began := time.Now()
+	for _, it := range s.missing {
+		if time.Since(began) > longestPause || ctx.Err() != nil { // The contents may have changed.
+			return
+		}
+		if !s.isSought(it) || time.Since(began) > headStart && s.isSafeElsewhere(it) {
 			continue
 		}
-		if log, listed := c.Logs().ByID(v.Log); listed && v.HasKeysOf(log) {
-			for i := range slices.Backward(v.Labels) {
-				if label := &v.Labels[i]; isHolder(c.place, label) && s.shelf.get(label.Digest) == nil && ctx.Err() == nil {
-					whole = s.restorePage(ctx, c, item{Label: label, log: log}) && whole
-					missing = missing || s.shelf.get(label.Digest) == nil
-				}
-			}
+		switch err := s.fetch(ctx, it, busyShare); {
+		case err == nil:
+			s.waitingSince = time.Now()
+		case errors.Is(err, almanac.ErrUnanswered), errors.Is(err, errNoRoom) && !s.isSafeElsewhere(it):
+			s.isWaiting = true
 		}
 	}
-	return whole, missing
+	s.restored.Store(!s.isWaiting || time.Since(s.waitingSince) > patience)
 }
 
-// restorePage fails while a holder that may have the page is silent, or this disk takes none.
-func (s *stock) restorePage(ctx context.Context, c *catalog, it item) bool {
-	if !s.fetch(ctx, c, it) {
-		return !slices.ContainsFunc(it.HoldersIn(c.Directory), s.shuns)
-	}
-	s.shelf.promise(almanac.Request{Log: it.log.ID(), Pages: []almanac.Wanted{{Digest: it.Digest}}}, math.MaxInt64)
-	return true
+// isSafeElsewhere reports whether as many neighbours have a page as its editor gave it to.
+func (s *stock) isSafeElsewhere(it item) bool {
+	return len(s.heartbeat.Holders(heartbeat.PageKey(it.Digest))) >= home.Copies+s.planned.Sizing().F
 }
 
-// askNeighbours returns the contents that they have, unless an auditor has just given a lease: auditors may be out of reach, or have lost theirs.
-// The door never sees those.
-func (l *Library) askNeighbours(ctx context.Context, d *directory.Directory, current bool) []almanac.Volume {
-	logs := slices.DeleteFunc(slices.Clone(d.Logs().All()), func(log *head.Log) bool { return current && l.volumes.Of(log.ID()).IsLeased() })
-	neighbours := d.After(l.env.Self, directory.Relay)
-	heard := make([][]almanac.Volume, min(len(neighbours), home.Copies+d.Sizing().F))
-	var asking sync.WaitGroup
-	for i := range heard {
-		asking.Go(func() {
-			for _, log := range logs {
-				call, cancel := context.WithTimeout(peer.Brief(ctx), neighbourLimit)
-				volumes, _, err := l.volumes.Ask(call, neighbours[i].Name, []*head.Log{log})
-				if cancel(); err != nil {
-					return
-				}
-				heard[i] = append(heard[i], volumes...)
-			}
-		})
+func (s *stock) describeProblem() string {
+	switch {
+	case !s.Restored() && s.isWaiting:
+		return "pages of the almanac may be missing: the relays that have them do not answer, or this disk has no room"
+	case s.followError != nil && time.Since(s.followed) > followLimit:
+		return fmt.Sprintf("no auditor gives the contents of the almanac, so more heads go up: %v", s.followError)
 	}
-	asking.Wait()
-	all := slices.Concat(heard...)
-	for _, v := range all { // The next new disk may ask here.
-		if own := l.volumes.Of(v.Log); !own.IsLeased() && (own.Contents == nil || own.Version.Serial < v.Version.Serial) {
-			l.adopt(almanac.Volume{Contents: v.Contents})
-		}
-	}
-	return all
+	return ""
 }

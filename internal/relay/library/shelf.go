@@ -9,7 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/blobs"
 	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/host"
@@ -22,29 +21,36 @@ type shelf struct {
 	env       host.Env
 	heartbeat *heartbeat.Heartbeat
 	files     blobs.Store
-	loaded    chan struct{}
+	// loaded is closed once the pages are known, and checked once each has been read whole.
+	loaded, checked chan struct{}
 
-	// changing orders the writing and deleting of files, and guards the promises. The door never waits for it.
+	// changing orders the writing and deleting of files, and guards dropped. The door never waits for it.
 	changing sync.Mutex
-	mu       sync.RWMutex
-	pages    map[almanac.Digest]*page
-	bytes    int64
+	// dropped has the files that stay while neighbours may still count on them.
+	dropped map[almanac.Digest]droppedFile
+
+	mu                  sync.RWMutex
+	pages               map[almanac.Digest]*almanac.Index
+	bytes, droppedBytes int64
 }
 
-type page struct {
-	*almanac.Index
-	promise
+type droppedFile struct {
+	bytes int64
+	until time.Time
 }
 
 func newShelf(env host.Env, beat *heartbeat.Heartbeat) *shelf {
-	s := &shelf{env: env, heartbeat: beat, files: env.Pages, loaded: make(chan struct{}), pages: map[almanac.Digest]*page{}}
+	s := &shelf{
+		env: env, heartbeat: beat, files: env.Pages, loaded: make(chan struct{}), checked: make(chan struct{}),
+		pages: map[almanac.Digest]*almanac.Index{}, dropped: map[almanac.Digest]droppedFile{},
+	}
 	if s.files == nil {
 		s.files = blobs.In(env.Store)
 	}
 	return s
 }
 
-// load takes every page for promised just now, since the last run may have done so.
+// load reads only the pages' headers, so it vouches for none.
 func (s *shelf) load() {
 	defer close(s.loaded)
 	lengths, err := s.files.List()
@@ -66,13 +72,17 @@ func (s *shelf) load() {
 			s.report(s.files.Delete(name))
 			continue
 		}
-		s.set(almanac.Digest(digest), &page{index, promise{until: time.Now().Add(almanac.Term)}})
+		s.set(almanac.Digest(digest), index)
 	}
 }
 
-func (s *shelf) await(ctx context.Context) error {
+func (s *shelf) await(ctx context.Context) error { return awaitClosed(ctx, s.loaded) }
+
+func (s *shelf) awaitChecked(ctx context.Context) error { return awaitClosed(ctx, s.checked) }
+
+func awaitClosed(ctx context.Context, c <-chan struct{}) error {
 	select {
-	case <-s.loaded:
+	case <-c:
 		return nil
 	case <-ctx.Done():
 		return ctx.Err()
@@ -85,27 +95,43 @@ func (s *shelf) report(err error) {
 	}
 }
 
-func (s *shelf) get(digest almanac.Digest) *page {
+func (s *shelf) get(digest almanac.Digest) *almanac.Index {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	return s.pages[digest]
 }
 
-func (s *shelf) set(digest almanac.Digest, p *page) {
+// set takes a page off the shelf if index is nil.
+func (s *shelf) set(digest almanac.Digest, index *almanac.Index) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if old := s.pages[digest]; old != nil {
 		s.bytes -= old.Bytes()
 		delete(s.pages, digest)
-		s.heartbeat.Withdraw(heartbeat.PageKey(digest))
 	}
-	if p != nil {
-		s.pages[digest], s.bytes = p, s.bytes+p.Bytes()
+	if index == nil {
+		s.heartbeat.Withdraw(heartbeat.PageKey(digest))
+	} else {
+		s.pages[digest], s.bytes = index, s.bytes+index.Bytes()
+	}
+}
+
+func (s *shelf) vouch(digest almanac.Digest) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if s.pages[digest] != nil {
 		s.heartbeat.Vouch(heartbeat.PageKey(digest))
 	}
 }
 
+// size is that of all files, and kept that of those which are not about to go.
 func (s *shelf) size() int64 {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.bytes + s.droppedBytes
+}
+
+func (s *shelf) kept() int64 {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	return s.bytes
@@ -117,51 +143,69 @@ func (s *shelf) digests() []almanac.Digest {
 	return slices.Collect(maps.Keys(s.pages))
 }
 
-// add verifies a page and makes it durable.
-func (s *shelf) add(log *head.Log, logs *head.Logs, data []byte) error {
+// add makes a verified page durable. It writes even one that is here, which may be damaged.
+func (s *shelf) add(index *almanac.Index, data []byte) error {
 	digest := almanac.Digest(sha256.Sum256(data))
-	index, err := almanac.ParseIndex(data)
-	if err != nil {
-		return err
-	}
-	if err := almanac.Verify(data, log, logs); err != nil {
-		return err
-	}
 	s.changing.Lock()
 	defer s.changing.Unlock()
-	if s.get(digest) == nil {
-		if err = s.files.Put(digest.String(), data); err == nil {
-			s.set(digest, &page{Index: index})
-		}
+	if err := s.files.Put(digest.String(), data); err != nil {
+		return err
 	}
-	return err
-}
-
-// read returns a whole page, or nil. A damaged one is deleted, so that it is fetched again.
-func (s *shelf) read(digest almanac.Digest) []byte {
-	p := s.get(digest)
-	if p == nil {
-		return nil
-	}
-	data := make([]byte, p.Bytes())
-	if s.files.ReadAt(digest.String(), data, 0) == nil && sha256.Sum256(data) == digest {
-		return data
-	}
-	s.dropIf(digest, func(now *page) bool { return now == p })
+	s.setDropped(digest, droppedFile{})
+	s.set(digest, index)
+	s.vouch(digest)
 	return nil
 }
 
-// drop deletes a page, unless it is promised.
-func (s *shelf) drop(digest almanac.Digest) {
-	s.dropIf(digest, func(p *page) bool { return !p.binds(time.Now()) })
-}
-
-func (s *shelf) dropIf(digest almanac.Digest, goes func(*page) bool) {
+// read returns a whole page, in buffer if that is large enough, or nil. A damaged one is deleted, so that it is fetched again.
+func (s *shelf) read(digest almanac.Digest, buffer []byte) []byte {
+	index := s.get(digest)
+	if index == nil {
+		return nil
+	}
+	data := slices.Grow(buffer[:0], int(index.Bytes()))[:index.Bytes()]
+	if s.files.ReadAt(digest.String(), data, 0) == nil && sha256.Sum256(data) == digest {
+		return data
+	}
 	s.changing.Lock()
 	defer s.changing.Unlock()
-	if p := s.get(digest); p != nil && goes(p) {
+	if s.get(digest) == index {
 		s.set(digest, nil)
 		s.report(s.files.Delete(digest.String()))
+	}
+	return nil
+}
+
+// drop withdraws a page. Its file goes once no neighbour can count on it.
+func (s *shelf) drop(digest almanac.Digest) {
+	s.changing.Lock()
+	defer s.changing.Unlock()
+	if index := s.get(digest); index != nil {
+		s.setDropped(digest, droppedFile{index.Bytes(), time.Now().Add(heartbeat.Notice)})
+		s.set(digest, nil)
+	}
+}
+
+// setDropped needs s.changing. The zero droppedFile stands for none.
+func (s *shelf) setDropped(digest almanac.Digest, f droppedFile) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.droppedBytes += f.bytes - s.dropped[digest].bytes
+	if f.bytes == 0 {
+		delete(s.dropped, digest)
+	} else {
+		s.dropped[digest] = f
+	}
+}
+
+func (s *shelf) deleteDropped() {
+	s.changing.Lock()
+	defer s.changing.Unlock()
+	for digest, f := range s.dropped {
+		if !time.Now().Before(f.until) {
+			s.report(s.files.Delete(digest.String()))
+			s.setDropped(digest, droppedFile{})
+		}
 	}
 }
 

@@ -2,204 +2,165 @@ package library
 
 import (
 	"cmp"
-	"context"
 	"maps"
-	"math"
-	"math/rand/v2"
 	"slices"
 	"time"
 
 	"keelstone.example/treepollen/head"
-	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/shared/almanac"
-	"keelstone.example/treepollen/internal/shared/entry"
-	"keelstone.example/treepollen/internal/shared/feed"
 )
 
-// A relay fetches a page once the want of it has cost as much as the page does. It goes by a model of
-// clients, never by their heads: each brings a few, of any log alike, with ages that are even over their logarithm.
-const (
-	headsPerHandIn = 4
-	// ageSpan is the logarithm of the oldest age over the youngest.
-	ageSpan = 16
-	// Of a log's newest heads, about settledHeads need no page.
-	settledHeads = 16
-	// These are in units of one head in a page that is fetched, verified and written.
-	missCost, pageCost = 10, 40
+// A page that no contents list stays for lingerTime. It may be a gift that the next ones will, or neighbours may
+// count on it until they have its successor.
+const lingerTime = 5 * time.Minute
 
-	// A page also pays if it lets the relay fold heads that it has had for replacingAge, which it looks for that often.
-	replacingAge = 3 * time.Hour
-
-	// fetchShare leaves clients three quarters of a core.
-	fetchShare = 4
-	// A relay that has failed to answer is not asked for shunTime.
-	shunTime = time.Minute
-	// Every scrubPause one page is checked for damage.
-	scrubPause = 2 * time.Second
-)
-
-// An item is a page that counts, whether or not it is here.
+// An item is a page of the latest contents, whether or not it is here.
 type item struct {
-	*almanac.Label
-	log *head.Log
-	// share is the part of all heads from clients that it should answer.
-	share float64
-	// isOwed is set if the contents name this relay as a holder, and isWanted if there is room for it.
-	isOwed, isWanted bool
+	*almanac.Page
+	label *almanac.Label
+	log   *head.Log
+	// depth is the bytes of its log's pages down to this one, for each head that the log may sign in an hour.
+	depth float64
 }
 
-// stock decides which pages a relay has.
+// floors has, for each log that does not fit whole, the size up to which the relay keeps no page.
+type floors map[head.LogID]int64
+
+// stock decides which pages a relay has. Only the library's Run uses it.
 type stock struct {
 	*Library
 	planned *catalog
-	items   []item // the most useful first
-	// missed has, for each label, the count of hand-ins since which its range has lacked a page here.
-	missed   map[head.LogID][]int64
-	shunned  map[string]time.Time
-	unread   []almanac.Digest
-	scrubbed time.Time
-	replaced time.Time
+	// items are in the order of rank, and missing has those that fit and have yet to be fetched.
+	items, missing []item
+	// spare has, for each page here that nothing needs, since when that is so.
+	spare map[almanac.Digest]time.Time
 
-	wasMissing bool
-	lackEnds   time.Time
+	fetcher almanac.Fetcher
+	// nowhere has when to ask again for a page that nobody had, and barren when to go on with a log that had many such in a row.
+	nowhere map[almanac.Digest]time.Time
+	barren  map[head.LogID]time.Time
+	misses  map[head.LogID]int
+	// fullUntil follows a write that failed.
+	fullUntil time.Time
+
+	followed     time.Time
+	followError  error
+	waitingSince time.Time
+	isWaiting    bool
 }
 
 func newStock(l *Library) *stock {
-	return &stock{Library: l, planned: &catalog{}, shunned: map[string]time.Time{}, scrubbed: time.Now(), replaced: time.Now()}
+	return &stock{
+		Library: l, planned: &catalog{}, fetcher: almanac.Fetcher{Net: l.env.Net, ShunTime: shunTime}, followed: time.Now(), waitingSince: time.Now(),
+		nowhere: map[almanac.Digest]time.Time{}, barren: map[head.LogID]time.Time{}, misses: map[head.LogID]int{},
+	}
 }
 
-// plan chooses the pages that fit, and drops the others.
-func (s *stock) plan(c *catalog) {
-	if c.Directory != s.planned.Directory || !maps.EqualFunc(c.volumes, s.planned.volumes, func(a, b almanac.Volume) bool { return a.Contents == b.Contents }) {
-		s.rank(c)
-	}
-	room, listed := s.room(), make(map[almanac.Digest]bool, len(s.items))
-	left := room
-	for _, owed := range []bool{true, false} {
-		for i := range s.items {
-			if it := &s.items[i]; it.isOwed == owed {
-				left -= it.Bytes
-				it.isWanted = owed || left >= 0
-				listed[it.Digest] = it.isWanted
-			}
-		}
-	}
-	// Pages that do not count just now stay while there is room.
+// rank puts the pages in the order in which relays keep them: each log's newest first, in shares that follow the logs' budgets of heads.
+func rank(c *catalog) (items []item) {
 	for _, log := range c.Logs().All() {
-		if v := s.volumes.Of(log.ID()); v.Contents != nil && s.shelf.size() <= room {
-			for i := range v.Labels {
-				if _, counts := listed[v.Labels[i].Digest]; !counts {
-					listed[v.Labels[i].Digest] = true
-				}
+		latest := c.latest(log.ID())
+		if latest == nil {
+			continue
+		}
+		var newer int64
+		for i := range slices.Backward(latest.Labels) {
+			label := &latest.Labels[i]
+			for j := range label.Pages {
+				newer += int64(label.Pages[j].Bytes)
+				items = append(items, item{&label.Pages[j], label, log, float64(newer) / float64(log.HeadsPerHour)})
 			}
 		}
 	}
+	slices.SortFunc(items, func(a, b item) int { return cmp.Compare(a.depth, b.depth) })
+	return items
+}
+
+// plan chooses the pages that fit, and makes room for them. Only if the contents are an auditor's latest can it tell that a page is of no use.
+func (s *stock) plan(c *catalog, areLatest bool) {
+	if c.Directory != s.planned.Directory || !maps.EqualFunc(c.volumes, s.planned.volumes, func(a, b []*almanac.Contents) bool { return a[0] == b[0] }) {
+		s.items = rank(c)
+	}
+	s.planned = c
+	maps.DeleteFunc(s.nowhere, func(_ almanac.Digest, until time.Time) bool { return time.Now().After(until) })
+
+	// The rest of the room is for gifts and replaced pages.
+	room := s.room()
+	wanted, unwanted := s.divide(room/16*15, s.indexRoom())
+	var needed int64
+	s.missing = nil
+	for _, it := range wanted {
+		if s.shelf.get(it.Digest) == nil {
+			s.missing, needed = append(s.missing, it), needed+int64(it.Bytes)
+		}
+	}
+	// The gap between the two bounds keeps a room that wavers from dropping pages, and fetching them again.
+	_, beyond := s.divide(room/32*31, s.indexRoom()/32*33)
+	for _, it := range beyond {
+		s.shelf.drop(it.Digest)
+	}
+	lowest := floors{}
+	for _, it := range unwanted {
+		lowest[it.log.ID()] = max(lowest[it.log.ID()], it.label.Range.Hi())
+	}
+	s.floors.Store(&lowest)
+	s.dropSpares(c, areLatest, room-needed)
+}
+
+// divide parts the items where they fill a room on the disk or in memory.
+func (s *stock) divide(room, memory int64) (within, beyond []item) {
+	for i, it := range s.items {
+		room, memory = room-int64(it.Bytes), memory-it.IndexBytes()
+		if room < 0 || memory < 0 {
+			return s.items[:i], s.items[i:]
+		}
+	}
+	return s.items, nil
+}
+
+// dropSpares drops the pages that the catalog does not list, once they have lingered or do not fit in room.
+func (s *stock) dropSpares(c *catalog, areLatest bool, room int64) {
+	listed := make(map[almanac.Digest]bool, len(s.items))
+	for _, it := range s.items {
+		listed[it.Digest] = true
+	}
+	now, useful, spare := time.Now(), s.stillUseful(c), map[almanac.Digest]time.Time{}
 	for _, digest := range s.shelf.digests() {
-		if !listed[digest] && (len(listed) > 0 || s.shelf.size() > room) {
+		if listed[digest] {
+			continue
+		}
+		spare[digest] = now
+		if since, was := s.spare[digest]; was && !useful[digest] {
+			spare[digest] = since
+		}
+	}
+	s.spare = spare
+	for _, digest := range slices.SortedFunc(maps.Keys(spare), func(a, b almanac.Digest) int { return spare[a].Compare(spare[b]) }) {
+		if areLatest && now.Sub(spare[digest]) >= lingerTime || s.shelf.kept() > room {
 			s.shelf.drop(digest)
 		}
 	}
 }
 
-// rank puts the pages in the public order: by the answers that each should give for a byte.
-func (s *stock) rank(c *catalog) {
-	missed, now := map[head.LogID][]int64{}, s.handIns.Load()
-	s.items = nil
-	for _, log := range c.Logs().All() {
-		v, old := c.volumes[log.ID()], s.planned.volumes[log.ID()]
-		if v.Contents == nil {
-			continue
-		}
-		since, newer := make([]int64, len(v.Labels)), float64(settledHeads)
-		for i := range slices.Backward(v.Labels) {
-			label := &v.Labels[i]
-			if since[i] = now; old.Contents != nil {
-				if at := almanac.At(old.Labels, label.Range.Lo()+1); at < len(old.Labels) && s.shelf.get(old.Labels[at].Digest) == nil {
-					since[i] = s.missed[log.ID()][at]
-				}
+// stillUseful has the replaced pages whose successors are missing, and the pages of logs and keys that an edition may list again.
+func (s *stock) stillUseful(c *catalog) map[almanac.Digest]bool {
+	useful := map[almanac.Digest]bool{}
+	note := func(labels []almanac.Label) {
+		for i := range labels {
+			for _, p := range labels[i].Pages {
+				useful[p.Digest] = true
 			}
-			if label.Counts() {
-				share := math.Log1p(float64(label.Heads)/newer) / ageSpan / float64(len(c.Logs().All()))
-				s.items = append(s.items, item{Label: label, log: log, share: share, isOwed: isHolder(c.place, label)})
-			}
-			newer += float64(label.Heads)
-		}
-		missed[log.ID()] = since
-	}
-	slices.SortStableFunc(s.items, func(a, b item) int { return cmp.Compare(b.share*float64(a.Bytes), a.share*float64(b.Bytes)) })
-	s.planned, s.missed = c, missed
-}
-
-func isHolder(place int, label *almanac.Label) bool {
-	return place >= 0 && slices.Contains(label.Holders, uint16(place))
-}
-
-// fill fetches the pages that have become worth it, and reports whether it ran out of time.
-func (s *stock) fill(ctx context.Context, c *catalog, deadline time.Time) (more bool) {
-	room, replacing := s.room(), time.Since(s.replaced) > replacingAge
-	for _, it := range s.items {
-		if !it.isWanted || s.shelf.get(it.Digest) != nil || s.shelf.size()+it.Bytes > room || !s.pays(c, it) && (!replacing || !s.replaces(it)) {
-			continue
-		}
-		began := time.Now()
-		if began.After(deadline) {
-			return true
-		}
-		if s.fetch(ctx, c, it); !clock.Sleep(ctx, min((fetchShare-1)*time.Since(began), time.Second)) {
-			break
 		}
 	}
-	if replacing {
-		s.replaced = time.Now()
-	}
-	return false
-}
-
-func (s *stock) replaces(it item) (some bool) {
-	above := func(size int64) []byte { return entry.SizePrefix(entry.KindHead, it.log.ID(), size+1) }
-	s.public.Feed.Scan(above(it.Range.Lo()), above(it.Range.Hi()), func(record feed.Record) bool {
-		some = clock.Now().Sub(time.Unix(record.Time, 0)) > replacingAge
-		return false
-	})
-	return some
-}
-
-func (s *stock) pays(c *catalog, it item) bool {
-	since := s.missed[it.log.ID()][almanac.At(c.volumes[it.log.ID()].Labels, it.Range.Hi())]
-	return float64(s.handIns.Load()-since)*headsPerHandIn*it.share*missCost >= float64(it.Heads+pageCost)
-}
-
-func (s *stock) fetch(ctx context.Context, c *catalog, it item) bool {
-	if s.shuns(s.env.Self) {
-		return false
-	}
-	holders := slices.DeleteFunc(it.HoldersIn(c.Directory), func(name string) bool { return name == s.env.Self || s.shuns(name) })
-	rand.Shuffle(len(holders), func(i, j int) { holders[i], holders[j] = holders[j], holders[i] })
-	data := almanac.Fetch(ctx, s.env.Net, it.Digest, holders, s.shun)
-	if data == nil {
-		return false
-	}
-	err := s.shelf.add(it.log, c.Logs(), data)
-	if s.shelf.report(err); err != nil {
-		s.shun(s.env.Self) // A full disk would waste the next page too.
-	}
-	return err == nil
-}
-
-func (s *stock) shun(name string) { s.shunned[name] = time.Now().Add(shunTime) }
-
-func (s *stock) shuns(name string) bool { return time.Now().Before(s.shunned[name]) }
-
-// scrub reads the pages in turn. The door cannot report damage: that would show what a client brought.
-func (s *stock) scrub() {
-	due := int(min(time.Since(s.scrubbed), longestPause) / scrubPause)
-	if len(s.unread) < due {
-		s.unread = append(s.unread, s.shelf.digests()...)
-	}
-	for ; due > 0 && len(s.unread) > 0; s.unread = s.unread[1:] {
-		if s.shelf.read(s.unread[0]) != nil { // Damage seldom comes alone, so it takes no turn.
-			due--
+	for _, it := range s.missing {
+		for _, replaced := range c.volumes[it.log.ID()][1:] {
+			note(almanac.Overlapping(replaced.Labels, it.label.Range))
 		}
-		s.scrubbed = time.Now()
 	}
+	for _, log := range c.Known().All() {
+		if stored := s.contents.Of(log.ID()); stored != nil && stored != c.latest(log.ID()) {
+			note(stored.Labels)
+		}
+	}
+	return useful
 }

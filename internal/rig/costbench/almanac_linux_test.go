@@ -14,11 +14,11 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"keelstone.example/treepollen/internal/auditor/editor"
 	"keelstone.example/treepollen/internal/command/nodedir"
 	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/rig/past"
+	"keelstone.example/treepollen/internal/shared/almanac"
 	"keelstone.example/treepollen/internal/shared/api"
 )
 
@@ -36,7 +36,7 @@ func startWithPages(t *testing.T, heads int) (*bench, *node) {
 	}
 	for _, auditor := range b.auditors {
 		store := must.Get(kv.OpenDisk(filepath.Join(auditor.Dir, nodedir.StoreDir), slog.New(slog.DiscardHandler)))
-		editor.Found(store, a.Volumes[0].Log, a.Volumes[0].End, a.Volumes[0].Labels)
+		almanac.Found(store, a.Volumes[0].Log, a.Volumes[0].End, a.Volumes[0].Labels)
 		must.Do(store.Close())
 	}
 	b.relays[0].cores = b.cores.pinned[0]

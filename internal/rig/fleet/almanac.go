@@ -8,10 +8,10 @@ import (
 	"path/filepath"
 	"regexp"
 
-	"keelstone.example/treepollen/internal/auditor/editor"
 	"keelstone.example/treepollen/internal/command/nodedir"
 	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/rig/past"
+	"keelstone.example/treepollen/internal/shared/almanac"
 	"keelstone.example/treepollen/internal/shared/directory"
 )
 
@@ -39,12 +39,12 @@ func (n *node) inherit(a *past.Almanac) error {
 	if n.Role == directory.Auditor {
 		return n.withStore(func(store kv.Store) {
 			for _, v := range a.Volumes {
-				editor.Found(store, v.Log, v.End, v.Labels)
+				almanac.Found(store, v.Log, v.End, v.Labels)
 			}
 		})
 	}
-	for _, label := range a.Pages() {
-		from, to := filepath.Join(a.Folder, label.Digest.String()), filepath.Join(n.pagesDir(), label.Digest.String())
+	for _, given := range a.Pages() {
+		from, to := filepath.Join(a.Folder, given.Digest.String()), filepath.Join(n.pagesDir(), given.Digest.String())
 		if os.Link(from, to) == nil {
 			continue
 		}
@@ -62,8 +62,8 @@ func (n *node) ownFiles(a *past.Almanac) (paths []string) {
 		return []string{n.dataDir()}
 	}
 	given := map[string]bool{filepath.Base(n.pagesDir()): true}
-	for _, label := range a.Pages() {
-		given[label.Digest.String()] = true
+	for _, page := range a.Pages() {
+		given[page.Digest.String()] = true
 	}
 	for _, dir := range []string{n.dataDir(), n.pagesDir()} {
 		entries, _ := os.ReadDir(dir) // A wiped disk has no pages.

@@ -22,7 +22,8 @@ import (
 	"keelstone.example/treepollen/internal/shared/almanac"
 )
 
-// Config says which heads the network knows: those signed between two times, the newest of each log first, in about so many bytes.
+// Config says which heads the network knows: those signed between two times, in about so many bytes.
+// As at a relay, each log has its newest, and a share of the room that follows its budget of heads.
 type Config struct {
 	Folder   string
 	Logs     *head.Logs
@@ -44,16 +45,14 @@ type Volume struct {
 	Labels []almanac.Label
 }
 
-// Pages lists the labels that have a page.
-func (a *Almanac) Pages() (labels []*almanac.Label) {
+// Pages lists those of all logs.
+func (a *Almanac) Pages() (pages []almanac.Page) {
 	for _, v := range a.Volumes {
-		for i := range v.Labels {
-			if v.Labels[i].Heads > 0 {
-				labels = append(labels, &v.Labels[i])
-			}
+		for _, label := range v.Labels {
+			pages = append(pages, label.Pages...)
 		}
 	}
-	return labels
+	return pages
 }
 
 // A schedule numbers a log's heads from its epoch.
@@ -102,20 +101,26 @@ func Bind(config Config) (*Almanac, error) {
 			schedules = append(schedules, s)
 		}
 	}
-	depth := int64(sort.Search(math.MaxInt32, func(depth int) bool {
+	depth := float64(sort.Search(math.MaxInt32, func(depth int) bool {
 		var total int64
 		for _, s := range schedules {
-			total += s.newest(int64(depth)).bytes()
+			total += config.share(s, float64(depth)).bytes()
 		}
 		return total > config.Room
 	}))
 	a, err := &Almanac{Folder: config.Folder}, os.MkdirAll(config.Folder, 0o750)
 	for i := 0; i < len(schedules) && err == nil; i++ {
 		var v Volume
-		v, err = config.bindLog(schedules[i].newest(depth))
+		v, err = config.bindLog(config.share(schedules[i], depth))
 		a.Volumes = append(a.Volumes, v)
 	}
 	return a, err
+}
+
+// share gives the newest heads that fit in depth bytes for each head that the log may sign in an hour.
+func (c Config) share(s schedule, depth float64) schedule {
+	log, _ := c.Logs.ByOrigin(s.Origin())
+	return s.newest(max(int64(depth*float64(log.HeadsPerHour))/s.newest(1).bytes(), 1))
 }
 
 // A leaf names a page by what goes into it.
@@ -181,5 +186,5 @@ func (c Config) bindPage(s schedule, l leaf) (almanac.Label, error) {
 	if page == nil {
 		return label, nil
 	}
-	return label, os.WriteFile(filepath.Join(c.Folder, label.Digest.String()), page, 0o600)
+	return label, os.WriteFile(filepath.Join(c.Folder, label.Pages[0].Digest.String()), page, 0o600)
 }

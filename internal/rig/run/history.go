@@ -16,13 +16,13 @@ import (
 	"github.com/gofrs/flock"
 
 	"keelstone.example/treepollen/internal/machine/clock"
-	"keelstone.example/treepollen/internal/machine/host"
 	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/relay/library"
 	"keelstone.example/treepollen/internal/rig/past"
 	"keelstone.example/treepollen/internal/rig/plan"
 	"keelstone.example/treepollen/internal/rig/scenario"
 	"keelstone.example/treepollen/internal/rig/simlog"
+	"keelstone.example/treepollen/internal/shared/almanac"
 )
 
 const (
@@ -97,7 +97,7 @@ func (m *machine) bindUntil(now time.Time) (a *past.Almanac, err error) {
 		Folder: cmp.Or(m.Stores, filepath.Join(m.Data, "history")), Logs: m.Plan.LastEdition().Directory.Logs(),
 		From: now.Add(-network.History.Duration), To: now,
 		// Relays leave some of their room for the pages to come.
-		Room: library.Room(cmp.Or(network.DiskBudgetMiB<<20, host.DefaultDiskBudget)) / 10 * 9,
+		Room: library.Room(network.DiskBudgetMiB<<20) / 10 * 9,
 	}
 	for _, l := range m.Plan.Logs {
 		if !slices.Contains(network.Afresh, l.Name) && !l.NoURL {
@@ -115,10 +115,7 @@ func (m *machine) bindUntil(now time.Time) (a *past.Almanac, err error) {
 		a, err = past.Bind(config)
 	}
 	if err == nil {
-		var heads, bytes int64
-		for _, label := range a.Pages() {
-			heads, bytes = heads+int64(label.Heads), bytes+label.Bytes
-		}
+		heads, bytes := almanac.Total(a.Pages())
 		m.Log.Info("the history is bound", "heads", heads, "mib", bytes>>20, "after", time.Since(began).Round(time.Millisecond))
 	}
 	return a, err

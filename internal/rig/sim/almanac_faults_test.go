@@ -3,15 +3,12 @@ package sim_test
 import (
 	"bytes"
 	"context"
-	"fmt"
-	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/host"
-	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/relay/intake"
@@ -30,7 +27,6 @@ func (w *world) wantPageOnceReady(name string, h head.Head) {
 	}
 }
 
-// Busy relays go on acknowledging from a page for the rest of its lease.
 func TestAWipedHolderGetsItsPagesWithoutAuditors(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		w, _, heads := pagedWorld(t, 8, simlog.Tiles)
@@ -49,7 +45,7 @@ func (w *world) editorOf(h head.Head) string {
 	return home.Of(w.Directory(), home.SpotNamed(h.LogID(), []byte("almanac")), 1, func(string) bool { return true })[0]
 }
 
-func TestAWipedHolderGetsItsPagesFromAuditorsThatHaveForgottenTheLease(t *testing.T) {
+func TestAWipedHolderGetsItsPagesFromAuditorsThatHaveRestarted(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		w, _, heads := pagedWorld(t, 8, simlog.Tiles)
 		time.Sleep(5 * time.Second)
@@ -145,7 +141,7 @@ func TestAnEditorThatIsCutOffGivesUpNoPage(t *testing.T) {
 		for _, name := range without(w.all, editor) { // To the editor that is the same, and the time passes sooner.
 			w.Crash(name)
 		}
-		time.Sleep(2 * almanac.Lease)
+		time.Sleep(time.Hour)
 		for _, name := range without(w.all, editor) {
 			w.Boot(name)
 		}
@@ -153,7 +149,7 @@ func TestAnEditorThatIsCutOffGivesUpNoPage(t *testing.T) {
 	})
 }
 
-func TestLostHoldersAreReplacedLongBeforeTheNextRenewal(t *testing.T) {
+func TestAPageThatLosesItsHoldersGetsNewOnesOrStopsCounting(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		w, _, heads := pagedWorld(t, 12, simlog.Tiles)
 		time.Sleep(5 * time.Second)
@@ -162,12 +158,12 @@ func TestLostHoldersAreReplacedLongBeforeTheNextRenewal(t *testing.T) {
 			w.Crash(name)
 		}
 		w.Within(2*time.Minute, "the page has new holders, or has stopped counting", func() bool {
-			return len(w.pageHolders(heads[0], without(w.relays, lost...))) >= 3 || w.recalled(w.relays[0], heads[0]) == 0
+			return len(w.pageHolders(heads[0], without(w.relays, lost...))) >= 3 || !w.isAnsweredFromAPage(w.relays[0], heads[0])
 		})
 	})
 }
 
-// noticingTime is 30 s of silence, and a poll to tell of it.
+// noticingTime is ample for a relay to learn of a loss.
 const noticingTime = 40 * time.Second
 
 func TestNoHeadIsAcknowledgedFromAPageThatHasLostItsHolders(t *testing.T) {
@@ -183,24 +179,27 @@ func TestNoHeadIsAcknowledgedFromAPageThatHasLostItsHolders(t *testing.T) {
 	})
 }
 
-// noPromises is a network on which editors cannot replace a holder, and pages do not move.
-type noPromises struct {
+// stuckPages is a network on which pages do not move.
+type stuckPages struct {
 	peer.Network
 	begun *atomic.Bool
 }
 
-func (n noPromises) Call(ctx context.Context, to, method string, request []byte) ([]byte, error) {
-	if n.begun.Load() && (method == string(almanac.Keep) || method == string(almanac.Get)) {
+func (n stuckPages) Call(ctx context.Context, to, method string, request []byte) ([]byte, error) {
+	if n.begun.Load() && (method == string(almanac.Give) || method == string(almanac.Get)) {
 		<-ctx.Done()
 		return nil, ctx.Err()
 	}
 	return n.Network.Call(ctx, to, method, request)
 }
 
+// isAnsweredFromAPage hands in a head that a page at the relay has, and reports whether that ends at the door.
 func (w *world) isAnsweredFromAPage(relay string, h head.Head) bool {
-	query := []almanac.Query{{Raw: h.Bytes()}}
-	w.Node(relay).Relay.Recall(query)
-	return query[0].Entry != nil && !query[0].LacksCopies
+	if w.recalled(relay, h) == 0 {
+		return false
+	}
+	mixed := w.mixed(relay)
+	return w.HandIn(relay, w.NewClient(), h).Status == api.Durable && w.mixed(relay) == mixed
 }
 
 func TestTheDoorNoticesLostHoldersWithoutTheEditor(t *testing.T) {
@@ -209,7 +208,7 @@ func TestTheDoorNoticesLostHoldersWithoutTheEditor(t *testing.T) {
 			simulate(t, func(t *testing.T) {
 				var begun atomic.Bool
 				w, _, heads := pagedWorld(t, 8, simlog.Tiles, func(w *world) {
-					w.Prepare = func(env *host.Env) { env.Net = noPromises{env.Net, &begun} }
+					w.Prepare = func(env *host.Env) { env.Net = stuckPages{env.Net, &begun} }
 				})
 				begun.Store(true)
 				lost := w.pageHolders(heads[0], w.relays[1:])[1:]
@@ -232,11 +231,10 @@ func TestTheDoorNoticesLostHoldersWithoutTheEditor(t *testing.T) {
 	}
 }
 
-// Its holders owe nothing under the new contents, so they are no longer absent.
 func TestAQuietRelayDoesNotCountHoldersThatAreBackWithoutThePage(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		w, _, heads := pagedWorld(t, 8, simlog.Tiles)
-		time.Sleep(10 * time.Second)
+		w.untilAllHaveThePage(heads[0])
 		quiet := w.pageHolders(heads[0], w.relays[3:])[0]
 		w.untilRecalled(quiet, heads)
 		w.Prepare = func(env *host.Env) { env.Net = stalledPages{env.Net, time.Now().Add(time.Hour)} }
@@ -245,7 +243,7 @@ func TestAQuietRelayDoesNotCountHoldersThatAreBackWithoutThePage(t *testing.T) {
 		}
 		w.Within(noticingTime, "the loss is noticed", func() bool { return !w.isAnsweredFromAPage(quiet, heads[0]) })
 		w.Net.Partition(func(from, to string) bool { return from == w.editorOf(heads[0]) && to == quiet })
-		w.Boot(w.editorOf(heads[0])) // A start brings the renewal forward.
+		w.Boot(w.editorOf(heads[0]))
 		for second := range 150 {
 			if time.Sleep(time.Second); w.isAnsweredFromAPage(quiet, heads[0]) {
 				t.Fatalf("the only copy of a page counts after %d s", second)
@@ -282,43 +280,58 @@ func TestAQuietHolderMendsAPageInTheRoundThatFindsItsDamage(t *testing.T) {
 	})
 }
 
+// pageKeys is the start of a page's key in a simulated relay's store.
+var pageKeys = kv.Key(kv.SpaceAlmanac, []byte("/"))
+
 func (w *world) damagePages(name string) {
 	var b kv.Batch
-	w.Disk(name).Scan(kv.Key(kv.SpaceAlmanac), kv.End(kv.Key(kv.SpaceAlmanac)), func(key, page []byte) bool {
+	w.Disk(name).Scan(pageKeys, kv.End(pageKeys), func(key, page []byte) bool {
 		b.Set(bytes.Clone(key), make([]byte, len(page)))
 		return true
 	})
 	w.Disk(name).WriteSync(&b)
 }
 
-func (w *world) hasDamagedPage(name string) (damaged bool) {
-	w.Disk(name).Scan(kv.Key(kv.SpaceAlmanac), kv.End(kv.Key(kv.SpaceAlmanac)), func(_, page []byte) bool {
-		damaged = len(page) > 0 && len(bytes.Trim(page, "\x00")) == 0
-		return !damaged
+func TestNoHeadIsAcknowledgedOnTheWordOfHoldersWithADamagedPage(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		var begun atomic.Bool
+		w, _, heads := pagedWorld(t, 8, simlog.Tiles, func(w *world) {
+			w.Prepare = func(env *host.Env) { env.Net = stuckPages{env.Net, &begun} }
+		})
+		time.Sleep(3 * time.Minute)
+		begun.Store(true)
+		for _, name := range w.relays[1:] {
+			w.damagePages(name)
+		}
+		time.Sleep(noticingTime + 5*time.Second)
+		if w.isAnsweredFromAPage(w.relays[0], heads[0]) {
+			t.Error("a page with one intact copy counts")
+		}
+		begun.Store(false)
+		w.untilRecalled(w.relays[0], heads)
 	})
-	return damaged
 }
 
-func TestCustodyFreesNoHeadOnTheWordOfHoldersWithADamagedPage(t *testing.T) {
+func TestARelayThatStartsWithADamagedPageNeverVouchesForIt(t *testing.T) {
 	simulate(t, func(t *testing.T) {
-		w, _, heads := pagedWorld(t, 8, simlog.Tiles)
-		time.Sleep(3 * time.Minute)
-		others, needed := w.pageHolders(heads[0], w.relays[1:]), home.Copies+w.Directory().Sizing().F
-		var symptom error
-		for try := 0; try < 5 && symptom == nil; try++ { // The holders may happen to scrub meanwhile.
-			query, handedIn := []almanac.Query{{Raw: heads[0].Bytes()}}, time.Now()
-			if w.Node(w.relays[0]).Relay.Recall(query); query[0].Entry == nil {
-				t.Fatal("the head is in no page")
-			}
-			for _, name := range others {
-				w.damagePages(name)
-			}
-			time.Sleep(noticingTime + 5*time.Second)
-			if whole := 1 + len(slices.DeleteFunc(slices.Clone(others), w.hasDamagedPage)); whole < needed && query[0].HasCopiesSince(handedIn) {
-				symptom = fmt.Errorf("custody may free a head whose page has %d copies of %d", whole, needed)
+		w, _, heads := pagedWorld(t, 3, simlog.Tiles)
+		w.Crash(w.relays[1])
+		var b kv.Batch
+		w.Disk(w.relays[1]).Scan(pageKeys, kv.End(pageKeys), func(key, page []byte) bool {
+			page = bytes.Clone(page)
+			page[len(page)-1] ^= 1 // The header is intact.
+			b.Set(bytes.Clone(key), page)
+			return true
+		})
+		w.Disk(w.relays[1]).WriteSync(&b)
+		w.stallPages(w.relays[1], 20*time.Second)
+		w.Boot(w.relays[1])
+		for began := time.Now(); time.Since(began) < 15*time.Second; time.Sleep(200 * time.Millisecond) {
+			if w.isAnsweredFromAPage(w.relays[0], heads[0]) || w.Status(w.relays[1]).Ready {
+				t.Fatalf("after %v the damaged page counts, or its relay is ready", time.Since(began))
 			}
 		}
-		knownbug.Allow(t, "K171", symptom)
+		w.untilRecalled(w.relays[0], heads)
 	})
 }
 

@@ -128,12 +128,17 @@ func TestAFullerPageReplacesTheFirst(t *testing.T) {
 	})
 }
 
-func TestOnlyHoldersAndBusyRelaysHavePages(t *testing.T) {
+func (w *world) untilAllHaveThePage(h head.Head) {
+	w.t.Helper()
+	w.Within(2*time.Minute, "every relay has the page", func() bool { return len(w.pageHolders(h, w.relays)) == len(w.relays) })
+}
+
+func TestEveryRelayGetsAPageWithOrWithoutClients(t *testing.T) {
 	simulate(t, func(t *testing.T) {
-		w, _, heads := pagedWorld(t, 12, simlog.Tiles)
-		placed := 3 + w.Directory().Sizing().F
-		if all, quiet := w.pageHolders(heads[0], w.relays), w.pageHolders(heads[0], w.relays[3:]); len(all) < placed || len(quiet) > placed {
-			t.Errorf("%v have the page, want %d holders and the busy relays", all, placed)
+		w, _, heads := pagedWorld(t, 24, simlog.Tiles)
+		w.untilAllHaveThePage(heads[0])
+		for _, name := range w.relays {
+			w.untilRecalled(name, heads)
 		}
 	})
 }
@@ -174,14 +179,13 @@ func TestPagesOutliveAZoneAndAllAuditorsDisksInTurn(t *testing.T) {
 	})
 }
 
-func TestAPageStopsCountingWhenTooFewRelaysPromiseIt(t *testing.T) {
+func TestAPageStopsCountingWhenTooFewRelaysHaveIt(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		w, _, heads := pagedWorld(t, 3, simlog.Tiles)
 		w.Crash(w.relays[2])
-		for _, name := range w.auditors { // A start brings the renewal forward.
-			w.Boot(name)
+		if w.isAnsweredFromAPage(w.relays[0], heads[0]) {
+			t.Error("a page with two copies counts")
 		}
-		w.Within(2*time.Minute, "the page stops counting", func() bool { return w.recalled(w.relays[0], heads...) == 0 })
 		w.wipe(w.relays[2])
 		w.untilRecalled(w.relays[0], heads)
 		if holders := w.pageHolders(heads[0], w.relays); len(holders) < 3 {
@@ -190,19 +194,20 @@ func TestAPageStopsCountingWhenTooFewRelaysPromiseIt(t *testing.T) {
 	})
 }
 
-func TestPagesStopCountingWhenNoAuditorRenewsTheLease(t *testing.T) {
+func TestPagesDoNotCountAtARelayThatIsLeftAlone(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		w, _, heads := pagedWorld(t, 3, simlog.Tiles)
 		for _, name := range w.all[1:] {
 			w.Crash(name)
 		}
-		if time.Sleep(almanac.Lease); w.recalled(w.relays[0], heads...) > 0 {
-			t.Error("a page counts after its lease")
+		time.Sleep(30 * time.Minute)
+		if w.isAnsweredFromAPage(w.relays[0], heads[0]) {
+			t.Error("the only copy of a page counts")
 		}
 	})
 }
 
-func TestNewRelaysAreAskedBeforeAPageCountsUnderTheirEdition(t *testing.T) {
+func TestAPageCountsByTheRelaysOfTheNewEdition(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		w, _, heads := pagedWorld(t, 9, simlog.Tiles)
 		gone := w.pageHolders(heads[0], w.relays[3:])[0]
@@ -210,9 +215,6 @@ func TestNewRelaysAreAskedBeforeAPageCountsUnderTheirEdition(t *testing.T) {
 		w.amend(w.relays[0], func(spec *directory.Spec) {
 			spec.Nodes = slices.DeleteFunc(spec.Nodes, func(n directory.Node) bool { return n.Name == gone })
 		})
-		if w.recalled(w.relays[0], heads...) > 0 {
-			t.Error("a page counts on the promises of the last edition")
-		}
 		w.untilRecalled(w.relays[0], heads)
 		if holders := w.pageHolders(heads[0], without(w.relays, gone)); len(holders) < 3+w.Directory().Sizing().F {
 			t.Errorf("the page counts with only %v", holders)

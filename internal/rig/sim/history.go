@@ -5,12 +5,12 @@ import (
 	"path/filepath"
 	"time"
 
-	"keelstone.example/treepollen/internal/auditor/editor"
 	"keelstone.example/treepollen/internal/machine/blobs"
 	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/rig/past"
 	"keelstone.example/treepollen/internal/rig/simlog"
+	"keelstone.example/treepollen/internal/shared/almanac"
 	"keelstone.example/treepollen/internal/shared/directory"
 )
 
@@ -21,12 +21,12 @@ func (n *Network) Mature(history time.Duration, logs []*simlog.Log) {
 		Folder: n.t.TempDir(), Logs: n.Directory().Logs(), Sims: logs, From: time.Now().Add(-history), To: time.Now(), Room: room,
 	}))
 	disks := map[directory.Role]*kv.Memory{directory.Relay: kv.NewMemory(), directory.Auditor: kv.NewMemory()}
-	for _, label := range a.Pages() {
-		name := label.Digest.String()
+	for _, page := range a.Pages() {
+		name := page.Digest.String()
 		must.Do(blobs.In(disks[directory.Relay]).Put(name, must.Get(os.ReadFile(filepath.Join(a.Folder, name)))))
 	}
 	for _, v := range a.Volumes {
-		editor.Found(disks[directory.Auditor], v.Log, v.End, v.Labels)
+		almanac.Found(disks[directory.Auditor], v.Log, v.End, v.Labels)
 	}
 	for role, disk := range disks {
 		disk.WriteSync(new(kv.Batch))

@@ -1,7 +1,6 @@
 package almanac
 
 import (
-	"cmp"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/binary"
@@ -10,49 +9,16 @@ import (
 	"sync"
 
 	"keelstone.example/treepollen/head"
-	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/shared/directory"
-	"keelstone.example/treepollen/internal/shared/home"
 	"keelstone.example/treepollen/internal/shared/mirror"
 )
 
-// MaxLabels lets a log's contents fit in one message.
-const MaxLabels = 28_000
+// MaxLabels and MaxPages let a log's contents fit in one message.
+const MaxLabels, MaxPages = 28_000, 50_000
 
-// A Label stands for one range in the contents. One without heads has no page.
-type Label struct {
-	_      struct{} `cbor:",toarray"`
-	Range  Range
-	Hash   head.Hash
-	Digest Digest
-	Heads  int
-	Bytes  int64
-	// Holders have promised to keep the page, and are enough for it to count. They are places in the list of relays.
-	Holders []uint16
-	// Serial is that of the contents in which the label last changed.
-	Serial uint64
-}
-
-// Counts reports whether enough relays keep the label's page.
-func (l *Label) Counts() bool { return len(l.Holders) > 0 }
-
-// Spot decides which relays should keep the label's page.
-func (l *Label) Spot(log head.LogID) home.Spot {
-	return home.SpotNamed(log, append(kv.Uint(l.Range.Index), byte(l.Range.Level)))
-}
-
-// HoldersIn names the holders, given a directory of the contents' roster.
-func (l *Label) HoldersIn(d *directory.Directory) (names []string) {
-	for _, place := range l.Holders {
-		if int(place) < len(d.Relays()) {
-			names = append(names, d.Relays()[place].Name)
-		}
-	}
-	return names
-}
-
-// A Version orders the contents that one editor has signed in one Life.
+// A Version names one edition of a log's contents. The larger Serial is the newer, whoever signed it.
+// Within a Life, a follower needs only the labels that have changed.
 type Version struct{ Life, Serial uint64 }
 
 // Title is the part of the contents that does not grow.
@@ -61,9 +27,8 @@ type Title struct {
 	Version Version
 	// End is the tree that the labels make up.
 	End head.Tree
-	// Keys stands for the log's keys under which pages were bound, and Roster for the relays that were asked to keep them.
+	// Keys stands for the log's keys under which pages were bound.
 	Keys   []uint64
-	Roster uint64
 	Editor string
 }
 
@@ -77,49 +42,75 @@ type Contents struct {
 	spine Hashes
 }
 
-func fingerprint(parts any) uint64 {
-	sum := sha256.Sum256(peer.Encode(parts))
-	return binary.BigEndian.Uint64(sum[:])
-}
-
 // KeysOf stands for the keys of a log.
 func KeysOf(log *head.Log) (keys []uint64) {
 	config := log.Config()
 	for _, key := range append(config.Keys, config.Key) {
 		if key != "" {
-			keys = append(keys, fingerprint([]string{key, config.API}))
+			sum := sha256.Sum256(peer.Encode([]string{key, config.API}))
+			keys = append(keys, binary.BigEndian.Uint64(sum[:]))
 		}
 	}
 	return keys
 }
 
-// RosterOf changes with whatever can make other relays the right holders.
-func RosterOf(d *directory.Directory) uint64 {
-	var parts []any
-	for _, relay := range d.Relays() {
-		parts = append(parts, relay.Name, relay.Key, relay.Zone, relay.Operator)
-	}
-	return fingerprint(parts)
-}
-
-// HasKeysOf reports whether every signature in the pages is by a key that the log still has.
-func (t *Title) HasKeysOf(log *head.Log) bool {
+// Suit reports whether there are contents, and every signature in their pages is by a key that the log still has.
+func (c *Contents) Suit(log *head.Log) bool {
 	listed := KeysOf(log)
-	return !slices.ContainsFunc(t.Keys, func(key uint64) bool { return !slices.Contains(listed, key) })
+	return c != nil && !slices.ContainsFunc(c.Keys, func(key uint64) bool { return !slices.Contains(listed, key) })
 }
 
-// At returns the place of the label that has a size, or len(labels) for a size beyond them.
-func At(labels []Label, size int64) int {
-	i, _ := slices.BinarySearchFunc(labels, size, func(l Label, size int64) int { return cmp.Compare(l.Range.Hi(), size) })
-	return i
+// Replace reports whether a node that has old, which may be nil, should take c instead.
+func (c *Contents) Replace(old *Contents, log *head.Log) bool {
+	return c.Suit(log) && (!old.Suit(log) || c.Version.Serial > old.Version.Serial)
 }
 
-// Counting returns the label of the page that has a size, if there is one and it counts.
-func (c *Contents) Counting(size int64) *Label {
-	if i := At(c.Labels, size); size > 0 && i < len(c.Labels) && c.Labels[i].Counts() {
-		return &c.Labels[i]
+// LabelOf returns the label that has a size, or nil. So it does if c is nil.
+func (c *Contents) LabelOf(size int64) *Label {
+	if c == nil || size <= 0 || size > c.End.N {
+		return nil
 	}
-	return nil
+	return &c.Labels[At(c.Labels, size)]
+}
+
+// Lists reports whether a page of a range is in the contents.
+func (c *Contents) Lists(r Range, p Page) bool {
+	label := c.LabelOf(r.Hi())
+	return label != nil && slices.Contains(label.Pages, p)
+}
+
+// Only returns the shortest contents of the same tree that list just some of the pages, or nil if there are none. They are not signed.
+func (c *Contents) Only(keeps func(Range, Page) bool) *Contents {
+	var kept []Label
+	for _, l := range c.Labels {
+		drops := func(p Page) bool { return !keeps(l.Range, p) }
+		if slices.ContainsFunc(l.Pages, func(p Page) bool { return !drops(p) }) {
+			l.Pages = slices.DeleteFunc(slices.Clone(l.Pages), drops)
+			kept = append(kept, l)
+		}
+	}
+	if len(kept) == 0 {
+		return nil
+	}
+	short := &Contents{Title: c.Title}
+	var cover func(Range)
+	cover = func(r Range) {
+		switch {
+		case len(kept) == 0 || kept[0].Range.Lo() >= r.Hi():
+			hash, _ := c.HashOf(r)
+			short.Labels = append(short.Labels, Label{Range: r, Hash: hash})
+		case kept[0].Range == r:
+			short.Labels, kept = append(short.Labels, kept[0]), kept[1:]
+		default:
+			left, right := r.Halves()
+			cover(left)
+			cover(right)
+		}
+	}
+	for _, peak := range slices.Backward(slices.Collect(Peaks(c.End.N))) {
+		cover(peak)
+	}
+	return short
 }
 
 // Prepare does the work of the first HashOf.
@@ -149,24 +140,23 @@ func (c *Contents) IsOn(m *mirror.Mirror) bool {
 func (c *Contents) message() []byte {
 	sum, b := sha256.New(), peer.Encode(c.Title)
 	for i := range c.Labels {
-		l := &c.Labels[i]
 		sum.Write(b)
-		b = append(append(b[:0], l.Hash[:]...), l.Digest[:]...)
-		for _, n := range [...]int64{int64(l.Range.Level), l.Range.Index, int64(l.Heads), l.Bytes, int64(len(l.Holders))} {
-			b = binary.AppendVarint(b, n)
-		}
-		for _, place := range l.Holders {
-			b = binary.BigEndian.AppendUint16(b, place)
-		}
+		b = c.Labels[i].pack(b[:0])
 	}
 	sum.Write(b)
-	return sum.Sum([]byte("treepollen almanac 1\n"))
+	return sum.Sum([]byte("treepollen almanac 2\n"))
 }
 
 // Sign signs the contents, and through their digests all their pages.
 func (c *Contents) Sign(key ed25519.PrivateKey) { c.Signature = ed25519.Sign(key, c.message()) }
 
-func (c *Contents) check(d *directory.Directory) error {
+// IsSigned reports whether a listed auditor has signed the contents.
+func (c *Contents) IsSigned(d *directory.Directory) bool {
+	editor, _ := d.Node(c.Editor)
+	return editor.Role == directory.Auditor && editor.Signed(c.message(), c.Signature)
+}
+
+func (c *Contents) checkShape() error {
 	var end int64
 	for i := range c.Labels {
 		r := c.Labels[i].Range
@@ -177,9 +167,6 @@ func (c *Contents) check(d *directory.Directory) error {
 	}
 	if end != c.End.N || end == 0 || len(c.Labels) > MaxLabels {
 		return errors.New("the labels of an almanac do not make up its tree")
-	}
-	if editor, _ := d.Node(c.Editor); editor.Role != directory.Auditor || !editor.Signed(c.message(), c.Signature) {
-		return errors.New("no listed auditor has signed an almanac")
 	}
 	return nil
 }
@@ -195,18 +182,4 @@ func (c *Contents) changedSince(v Version) (changed []Label) {
 		}
 	}
 	return changed
-}
-
-// overlay puts changed labels in place of those that they overlap.
-func overlay(old, changed []Label) []Label {
-	labels := make([]Label, 0, len(old)+len(changed))
-	for _, l := range changed {
-		for ; len(old) > 0 && old[0].Range.Lo() < l.Range.Hi(); old = old[1:] {
-			if old[0].Range.Hi() <= l.Range.Lo() {
-				labels = append(labels, old[0])
-			}
-		}
-		labels = append(labels, l)
-	}
-	return append(labels, old...)
 }

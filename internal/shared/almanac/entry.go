@@ -3,7 +3,6 @@ package almanac
 import (
 	"bytes"
 	"slices"
-	"time"
 
 	"golang.org/x/mod/sumdb/tlog"
 
@@ -23,23 +22,30 @@ type Excerpt struct {
 type Query struct {
 	Raw  []byte
 	Head head.Head
-	// Entry is set if a page that counts has the head. Then so is Head.
+	// Entry is set if a page has the head. Then so are Head, and Page, which names that page.
 	Entry *Entry
-	// OfSize is what such a page has of the head's size.
-	OfSize *Entry
-	// Page, set with OfSize, is that page.
-	Page Digest
-	// LacksCopies is set if too many of that page's holders may be absent. Then it acknowledges nothing.
-	LacksCopies bool
-	// HasCopiesSince, set with OfSize, reports whether enough of them have been heard after a time.
-	HasCopiesSince func(time.Time) bool
+	Page  Digest
+	// ofSize is what the pages that were read have of the head's size.
+	ofSize *Entry
 }
 
-// Match sets Entry if OfSize has the head. Raw needs the very same signature. A verified head needs only
+// Add notes what one more page has of the head's size. The entry may be nil.
+func (q *Query) Add(e *Entry, page Digest) {
+	if e != nil {
+		e.digest, e.next, q.ofSize = page, q.ofSize, e
+	}
+}
+
+// Match sets Entry if one that was added has the head. Raw needs the very same signature. A verified head needs only
 // the same signers, so that a tag in its signature's bytes never leaves the relay.
 func (q *Query) Match(logs *head.Logs) bool {
-	if q.OfSize != nil && q.Entry == nil && slices.ContainsFunc(q.OfSize.Checkpoints, func(bound []byte) bool { return q.is(logs, bound) }) {
-		q.Entry = q.OfSize
+	if q.Entry != nil {
+		return true
+	}
+	for e := q.ofSize; e != nil; e = e.next { // The first that was added has the last word.
+		if slices.ContainsFunc(e.Checkpoints, func(bound []byte) bool { return q.is(logs, bound) }) {
+			q.Entry, q.Page = e, e.digest
+		}
 	}
 	return q.Entry != nil
 }
@@ -70,11 +76,13 @@ func (q *Query) BoundCopy(logs *head.Logs, h head.Head) head.Head {
 	return h
 }
 
-// An Entry is what the almanac has of one size.
+// An Entry is what a page has of one size.
 type Entry struct {
 	Tree        head.Tree
 	Checkpoints [][]byte
 
+	digest   Digest
+	next     *Entry
 	contents *Contents
 	page     Range
 	above    HashSource
@@ -101,7 +109,7 @@ func (c *Contents) Read(label *Label, excerpt Excerpt, origin string, size int64
 			e.contents = c
 		}
 		for _, l := range b.lines {
-			if l.size == size && len(e.Checkpoints) < maxOfOneSize {
+			if l.size == size && len(e.Checkpoints) < MaxOfOneSize {
 				e.Checkpoints = append(e.Checkpoints, l.checkpoint([]byte(origin), e.Tree.Hash))
 			}
 		}

@@ -36,8 +36,8 @@ const (
 	MaxPage = 3 << 20
 	// MaxHeader is how much of a page ParseIndex may need.
 	MaxHeader = 10 << 10
-	// maxOfOneSize bounds a look-up to three blocks.
-	maxOfOneSize = 2 * blockHeads
+	// MaxOfOneSize bounds a look-up to three blocks.
+	MaxOfOneSize = 2 * blockHeads
 )
 
 // ErrDamaged marks bytes that are not the page which they should be.
@@ -58,7 +58,7 @@ func Bind(r Range, checkpoints [][]byte, hashOf HashSource) (label Label, page [
 		return label, nil, ok
 	}
 	page = encode(r, lines, hashOf)
-	label.Digest, label.Heads, label.Bytes = sha256.Sum256(page), len(lines), int64(len(page))
+	label.Pages = []Page{{sha256.Sum256(page), int32(len(lines)), int32(len(page))}}
 	return label, page, page != nil
 }
 
@@ -99,7 +99,7 @@ func linesOf(r Range, checkpoints [][]byte, hashOf HashSource) (lines []line) {
 	for _, checkpoint := range checkpoints {
 		origin, claimed, ok := entry.Claim(checkpoint)
 		if !ok || claimed.N <= r.Lo() || claimed.N > r.Hi() || seen[string(checkpoint)] ||
-			len(checkpoint) > min(MaxCheckpoint, MaxText-text) || len(lines) == MaxHeads || ofSize[claimed.N] == maxOfOneSize {
+			len(checkpoint) > min(MaxCheckpoint, MaxText-text) || len(lines) == MaxHeads || ofSize[claimed.N] == MaxOfOneSize {
 			continue
 		}
 		tree, _ := hashOf.treeAt(claimed.N)
@@ -112,7 +112,10 @@ func linesOf(r Range, checkpoints [][]byte, hashOf HashSource) (lines []line) {
 	return lines
 }
 
-// An Index finds the blocks of a size in a page. It takes 2.5 bytes a head.
+// IndexBytes is about how much memory a page takes at a relay that has it.
+func (p Page) IndexBytes() int64 { return 400 + int64(p.Heads)*20/blockHeads }
+
+// An Index finds the blocks of a size in a page.
 type Index struct {
 	Range
 	usual   []byte
@@ -199,22 +202,23 @@ func (x *Index) cut(data []byte, first, end int) Excerpt {
 	return e
 }
 
-// Unbind returns a page's label and checkpoints, and adds its hashes to those given, if any. It checks no signature.
-func Unbind(page []byte, origin string, hashes Hashes) (label Label, checkpoints [][]byte, err error) {
+// Unbind returns a page's checkpoints, and adds its hashes to those given, if any. It checks no signature.
+func Unbind(page []byte, origin string, hashes Hashes) (checkpoints [][]byte, err error) {
 	above := Hashes{}
 	x, err := parseHeader(page, func(r Range, hash head.Hash) { above[r] = hash })
 	if err != nil || x.Bytes() != int64(len(page)) {
-		return label, nil, ErrDamaged
+		return nil, ErrDamaged
 	}
-	label = Label{Range: x.Range, Hash: above[x.Range], Digest: sha256.Sum256(page), Bytes: x.Bytes()}
+	var pacer clock.Pacer
 	for i, data := range x.cut(page[x.bounds[0]:], 0, len(x.firsts)).Blocks {
+		pacer.Pace()
 		b, ok := parseBlock(data, x.Range, x.usual)
 		if !ok || len(b.lines) == 0 || b.lines[0].size != x.firsts[i] {
-			return label, nil, ErrDamaged
+			return nil, ErrDamaged
 		}
 		w, whole := b.readRow(nil)
 		if !whole {
-			return label, nil, ErrDamaged
+			return nil, ErrDamaged
 		}
 		for at := 0; hashes != nil && at < len(w.ranges); at++ {
 			hashes[w.ranges[at]] = w.hashAt(at)
@@ -222,18 +226,16 @@ func Unbind(page []byte, origin string, hashes Hashes) (label Label, checkpoints
 		for _, l := range b.lines {
 			e := entryIn(b.Range, w, above.Of, l.size)
 			if e == nil {
-				return label, nil, ErrDamaged
+				return nil, ErrDamaged
 			}
 			checkpoints = append(checkpoints, l.checkpoint([]byte(origin), e.Tree.Hash))
 		}
 	}
-	label.Heads = len(checkpoints)
-	return label, checkpoints, nil
+	return checkpoints, nil
 }
 
-// Verify checks every head of a page, as a node must before it stores it.
-func Verify(page []byte, log *head.Log, logs *head.Logs) error {
-	_, checkpoints, err := Unbind(page, log.Origin, nil)
+// Verify checks the checkpoints of a page, as a node must before it stores that.
+func Verify(checkpoints [][]byte, logs *head.Logs) error {
 	var pacer clock.Pacer
 	for _, checkpoint := range checkpoints {
 		pacer.Pace()
@@ -245,5 +247,5 @@ func Verify(page []byte, log *head.Log, logs *head.Logs) error {
 			return errors.New("a head in a page has a signature that this node cannot check")
 		}
 	}
-	return err
+	return nil
 }

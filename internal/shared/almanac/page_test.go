@@ -79,7 +79,7 @@ func TestAPageGivesBackItsHeadsAndTheirProofs(t *testing.T) {
 				given = append(given, bound[size])
 			}
 			c, page := f.bind(t, r, given)
-			if err := Verify(page, f.logs.All()[0], f.logs); err != nil {
+			if err := Verify(must.Get(Unbind(page, f.Origin(), nil)), f.logs); err != nil {
 				t.Fatal(err)
 			}
 			index := must.Get(ParseIndex(page))
@@ -102,15 +102,15 @@ func TestAPageGivesBackItsHeadsAndTheirProofs(t *testing.T) {
 func TestAPageLeavesOutWhatDoesNotBelong(t *testing.T) {
 	f, r := newFixture(simlog.Tiles), Range{Level: 8, Index: 3}
 	given := [][]byte{f.checkpoint(r.Lo()), f.checkpoint(r.Hi() + 1), f.Fork("victim", 5).Sign(900).Note, f.checkpoint(800), f.checkpoint(800), []byte("text")}
-	for i := range 3 * maxOfOneSize {
+	for i := range 3 * MaxOfOneSize {
 		given = append(given, f.Tag(simlog.TagExtension, f.Sign(901), int64(i)).Note)
 	}
 	c, page := f.bind(t, r, given)
-	if got := c.Labels[len(c.Labels)-1].Heads; got != 1+maxOfOneSize {
-		t.Errorf("the page has %d heads, want %d", got, 1+maxOfOneSize)
+	if got := c.Labels[len(c.Labels)-1].Pages[0].Heads; got != 1+MaxOfOneSize {
+		t.Errorf("the page has %d heads, want %d", got, 1+MaxOfOneSize)
 	}
-	if e := f.find(c, must.Get(ParseIndex(page)), page, 901); e == nil || len(e.Checkpoints) != maxOfOneSize {
-		t.Errorf("found %+v, want %d heads of one size", e, maxOfOneSize)
+	if e := f.find(c, must.Get(ParseIndex(page)), page, 901); e == nil || len(e.Checkpoints) != MaxOfOneSize {
+		t.Errorf("found %+v, want %d heads of one size", e, MaxOfOneSize)
 	}
 }
 
@@ -118,7 +118,7 @@ func TestAPageWithABadSignatureDoesNotVerify(t *testing.T) {
 	f := newFixture(simlog.Tiles)
 	good, other := f.checkpoint(5), f.checkpoint(6)
 	forged := slices.Concat(good[:bytes.LastIndexByte(good, ' ')], other[bytes.LastIndexByte(other, ' '):])
-	if _, page := f.bind(t, Range{Level: 3}, [][]byte{f.checkpoint(4), forged}); Verify(page, f.logs.All()[0], f.logs) == nil {
+	if _, page := f.bind(t, Range{Level: 3}, [][]byte{f.checkpoint(4), forged}); Verify(must.Get(Unbind(page, f.Origin(), nil)), f.logs) == nil {
 		t.Error("it verifies")
 	}
 }
@@ -149,7 +149,7 @@ func TestChangedLabelsReplaceThoseThatTheyOverlap(t *testing.T) {
 	old := []Label{label(2, 0, 1), label(2, 1, 1), label(1, 4, 1), label(0, 10, 1)}
 	next := &Contents{Title: Title{Version: Version{7, 3}}, Labels: []Label{label(1, 0, 2), label(1, 1, 3), label(2, 1, 1), label(2, 2, 2), label(0, 12, 3)}}
 	changed := next.changedSince(Version{7, 1})
-	if got := overlay(old, changed); len(changed) != 4 || !slices.EqualFunc(got, next.Labels, func(a, b Label) bool { return a.Range == b.Range }) {
+	if got := Overlay(old, changed); len(changed) != 4 || !slices.EqualFunc(got, next.Labels, func(a, b Label) bool { return a.Range == b.Range }) {
 		t.Errorf("%d changes give %+v", len(changed), got)
 	}
 }
@@ -162,7 +162,7 @@ func FuzzPage(f *testing.F) {
 	f.Add(page[:length-4], page[length:len(page)-4])
 	f.Fuzz(func(t *testing.T, header, block []byte) {
 		block = appendChecksum(slices.Clone(block), 0)
-		_, _, _ = Unbind(append(appendChecksum(slices.Clone(header), 0), block...), log.Origin(), Hashes{})
+		_, _ = Unbind(append(appendChecksum(slices.Clone(header), 0), block...), log.Origin(), Hashes{})
 		label := &c.Labels[len(c.Labels)-1]
 		if e := c.Read(label, Excerpt{Blocks: [][]byte{block}}, log.Origin(), label.Range.Lo()+1); e != nil && e.Tree != log.Tree(e.Tree.N) {
 			t.Errorf("the excerpt gives %v", e.Tree)

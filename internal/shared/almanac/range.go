@@ -1,7 +1,8 @@
 // Package almanac has the heads that the network has proven consistent, in a form that lets a relay answer for them alone.
 //
 // A log's tree is cut into complete subtrees. Each has a [Label] with its hash, and most have a page: the heads
-// whose sizes end in that subtree, with the hashes between them. The labels, left to right, are the log's
+// whose sizes end in that subtree, with the hashes between them. Late heads go into supplements, which are further pages
+// of the same subtree. The labels, left to right, are the log's
 // [Contents], which one auditor signs. So a head's proof is its page's hashes, then the labels', and then a
 // few from the mirror, which needs to know only the tree at which the contents end.
 //

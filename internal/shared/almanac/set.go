@@ -5,20 +5,22 @@ import (
 	"errors"
 	"slices"
 	"sync"
-	"time"
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/host"
 	"keelstone.example/treepollen/internal/machine/peer"
-	"keelstone.example/treepollen/internal/shared/directory"
 	"keelstone.example/treepollen/internal/shared/mirror"
 )
 
-// follow brings a node's contents up to an auditor's.
+// follow brings a node's contents up to another's.
 const follow peer.Method[[]position, updates] = "almanac.follow"
 
-// A peer may be sent labelRate labels a second. A position counts as positionCost of them.
-const labelRate, positionCost = 2000, 10
+const (
+	// A peer may be sent followRate bytes of labels a second. A position counts as positionCost of them.
+	followRate, positionCost = 200 << 10, 1 << 10
+	// A reply has up to replyBytes, in which an update counts as its labels and proof, and updateBytes for the rest.
+	replyBytes, updateBytes = peer.MaxMessage / 8 * 7, 512
+)
 
 type position struct {
 	Log     head.LogID
@@ -34,125 +36,106 @@ type updates struct {
 	More bool `cbor:",omitempty"`
 }
 
+// An update without a title has only a bridge for the caller's own contents.
 type update struct {
-	Log head.LogID
-	// Lease is what is left of it, so that no two clocks need agree.
-	Lease     time.Duration
+	Log       head.LogID
 	Title     *Title         `cbor:",omitempty"`
 	Signature []byte         `cbor:",omitempty"`
 	Changed   []byte         `cbor:",omitempty"`
 	Bridge    *mirror.Bridge `cbor:",omitempty"`
 }
 
-// A Volume is a log's contents, and the time until which its pages count.
-type Volume struct {
-	*Contents
-	Until time.Time
-}
-
-// IsLeased reports whether the pages count now. The process's own clock stands still while the
-// machine sleeps, and the wall clock can be set back, so either can end a lease.
-func (v Volume) IsLeased() bool {
-	now := time.Now()
-	return v.Contents != nil && now.Before(v.Until) && now.Unix() <= v.Until.Unix()
-}
-
-// A Set is one node's volumes.
+// A Set has one node's contents of each log, and keeps them in its store.
 type Set struct {
-	env     host.Env
-	mirrors *mirror.Set
-	shares  *peer.Shares
-	volumes sync.Map
+	env      host.Env
+	mirrors  *mirror.Set
+	shares   *peer.Shares
+	contents sync.Map
 }
 
-// NewSet returns an empty Set.
+// NewSet reads nothing yet.
 func NewSet(env host.Env, mirrors *mirror.Set) *Set {
-	return &Set{env: env, mirrors: mirrors, shares: peer.NewShares(labelRate, 4*MaxLabels)}
+	return &Set{env: env, mirrors: mirrors, shares: peer.NewShares(followRate, 3*peer.MaxMessage)}
 }
 
-// Of returns a log's volume, whose Contents may be nil.
-func (s *Set) Of(log head.LogID) Volume {
-	stored, _ := s.volumes.Load(log)
-	v, _ := stored.(Volume)
-	return v
+// Of returns a log's contents, or nil.
+func (s *Set) Of(log head.LogID) *Contents {
+	stored, known := s.contents.Load(log)
+	if !known {
+		stored, _ = s.contents.LoadOrStore(log, load(s.env.Store, log))
+	}
+	c, _ := stored.(*Contents)
+	return c
 }
 
-// Put replaces a log's volume.
-func (s *Set) Put(log head.LogID, v Volume) { s.volumes.Store(log, v) }
+// Put replaces a log's contents, durably. Calls for one log must not overlap.
+func (s *Set) Put(log head.LogID, c *Contents) {
+	save(s.env.Store, log, s.Of(log), c)
+	s.contents.Store(log, c)
+}
 
-// Serve lets other nodes follow this auditor. A relay waits until the auditor has caught up, or it could take itself for the holder of nothing.
-func (s *Set) Serve(caughtUp func(head.LogID) <-chan struct{}) {
+// Serve lets other nodes follow this one. If await is not nil, each call first waits for it.
+func (s *Set) Serve(await func(ctx context.Context, from string) error) {
 	follow.Handle(s.env.Mux, func(ctx context.Context, from string, positions []position) (updates, error) {
-		d := s.env.Directory.Get()
-		if caller, _ := d.Node(from); caller.Role != directory.Auditor {
-			for _, log := range d.Logs().All() {
-				select {
-				case <-caughtUp(log.ID()):
-				case <-ctx.Done():
-					return updates{}, ctx.Err()
-				}
+		if err := s.shares.Wait(ctx, from, len(positions)*positionCost); err != nil {
+			return updates{}, err
+		}
+		if await != nil {
+			if err := await(ctx, from); err != nil {
+				return updates{}, err
 			}
 		}
-		return s.serveFollow(ctx, from, positions)
+		reply, bytes := s.updatesFor(positions)
+		return reply, s.shares.Wait(ctx, from, bytes)
 	})
 }
 
-// ServeNeighbours lets a relay that reaches no auditor learn from this one what it has promised.
-func (s *Set) ServeNeighbours() {
-	follow.Handle(s.env.Mux, s.serveFollow)
-}
-
-func (s *Set) serveFollow(ctx context.Context, from string, positions []position) (reply updates, err error) {
-	if err := s.shares.Wait(ctx, from, len(positions)*positionCost); err != nil {
-		return reply, err
-	}
-	sent, seen := 0, map[head.LogID]bool{}
+func (s *Set) updatesFor(positions []position) (reply updates, bytes int) {
+	d, seen := s.env.Directory.Get(), map[head.LogID]bool{}
 	for _, p := range positions {
-		v, m := s.Of(p.Log), s.mirrors.Of(p.Log)
-		if v.Contents == nil || v.Signature == nil || m == nil || seen[p.Log] || p.Version.Life == v.Version.Life && p.Version.Serial > v.Version.Serial {
+		if seen[p.Log] || !d.Lists(p.Log) {
 			continue
 		}
 		seen[p.Log] = true
-		changed := v.changedSince(p.Version)
-		if sent+len(changed) > MaxLabels {
-			reply.More = true
+		c, m, u := s.Of(p.Log), s.mirrors.Of(p.Log), update{Log: p.Log}
+		switch {
+		case c == nil || c.Signature == nil || m == nil:
+			continue
+		case c.Version.Serial > p.Version.Serial:
+			u.Title, u.Signature, u.Changed = &c.Title, c.Signature, packLabels(c.changedSince(p.Version))
+		case c.Version.Serial < p.Version.Serial || !p.Unlinked:
 			continue
 		}
-		u := update{Log: p.Log, Changed: packLabels(changed)}
-		if v.IsLeased() {
-			u.Lease = time.Until(v.Until)
+		size := updateBytes + len(u.Changed)
+		if bridge, ok := m.BridgeTo(c.End.N, p.Tip); ok {
+			u.Bridge, size = &bridge, size+len(bridge.Proof)*len(head.Hash{})
 		}
-		if p.Version != v.Version {
-			u.Title, u.Signature = &v.Title, v.Signature
+		if bytes+size > replyBytes {
+			reply.More = true
+			break
 		}
-		if p.Version != v.Version || p.Unlinked {
-			if bridge, ok := m.BridgeTo(v.End.N, p.Tip); ok {
-				u.Bridge = &bridge
-			}
+		if u.Title != nil || u.Bridge != nil {
+			reply.Logs, bytes = append(reply.Logs, u), bytes+size
 		}
-		reply.Logs, sent = append(reply.Logs, u), sent+len(changed)
 	}
-	return reply, s.shares.Wait(ctx, from, sent)
+	return reply, bytes
 }
 
-// Ask returns another node's volumes of some logs, and links them to the mirrors. It puts none of them in the Set.
-func (s *Set) Ask(ctx context.Context, name string, logs []*head.Log) (volumes []Volume, more bool, err error) {
+// Ask returns another node's news of some logs, and links those contents to the mirrors. It puts none of them in the Set.
+func (s *Set) Ask(ctx context.Context, name string, logs []*head.Log) (news []*Contents, more bool, err error) {
 	var positions []position
 	had := map[head.LogID]*Contents{}
 	for _, log := range logs {
 		if m := s.mirrors.Of(log.ID()); m != nil {
 			tip, _ := m.Tip()
 			p := position{Log: log.ID(), Tip: tip.Tree()}
-			if c := s.Of(log.ID()).Contents; c != nil {
+			if c := s.Of(log.ID()); c.Suit(log) {
 				had[log.ID()], p.Version, p.Unlinked = c, c.Version, !c.IsOn(m)
 			}
 			positions = append(positions, p)
 		}
 	}
-	asked := time.Now()
-	call, cancel := context.WithTimeout(ctx, 2*CallLimit)
-	defer cancel()
-	reply, err := follow.Call(call, s.env.Net, name, positions)
+	reply, err := follow.Call(ctx, s.env.Net, name, positions)
 	for _, u := range reply.Logs {
 		i := slices.IndexFunc(positions, func(p position) bool { return p.Log == u.Log })
 		if i < 0 { // It was not asked for, or has come before.
@@ -160,15 +143,16 @@ func (s *Set) Ask(ctx context.Context, name string, logs []*head.Log) (volumes [
 		}
 		positions = slices.Delete(positions, i, i+1)
 		c, bad := s.apply(had[u.Log], u)
-		if err = errors.Join(err, bad); bad != nil {
+		if bad != nil {
+			err = errors.Join(err, bad)
 			continue
 		}
 		if m := s.mirrors.Of(u.Log); m != nil && u.Bridge != nil && u.Bridge.From == c.End {
 			m.Graft(*u.Bridge)
 		}
-		volumes = append(volumes, Volume{c, asked.Add(min(u.Lease, Lease))})
+		news = append(news, c)
 	}
-	return volumes, reply.More, err
+	return news, reply.More, err
 }
 
 func (s *Set) apply(old *Contents, u update) (*Contents, error) {
@@ -181,7 +165,10 @@ func (s *Set) apply(old *Contents, u update) (*Contents, error) {
 	}
 	c := &Contents{Title: *u.Title, Labels: changed, Signature: u.Signature}
 	if old != nil && old.Version.Life == c.Version.Life {
-		c.Labels = overlay(old.Labels, changed)
+		c.Labels = Overlay(old.Labels, changed)
 	}
-	return c, c.check(s.env.Directory.Get())
+	if !c.IsSigned(s.env.Directory.Get()) {
+		return nil, errors.New("no listed auditor has signed an almanac")
+	}
+	return c, c.checkShape()
 }
