@@ -97,7 +97,6 @@ type Feed struct {
 	spells   *spells
 	ready    *readiness
 	roll     roll
-	absences absences
 	skips    skips
 	upgraded bool
 
@@ -141,7 +140,6 @@ func New(env host.Env, options Options) *Feed {
 		Store: openStore(env.Store, options.Settles), env: env, options: options,
 		shelf: openShelf(env.Store, options.Auditor), spells: newSpells(), ready: newReadiness(env.Store),
 		roll:       roll{direct: map[string]Presence{}, told: map[string]Presence{}},
-		absences:   absences{returned: clock.NewSignal()},
 		outbox:     [lanes]*outbox{newOutbox(), newOutbox()},
 		relayBytes: peer.NewShares(relayShare, 2*peer.MaxMessage), auditorBytes: peer.NewShares(auditorShare, 2*peer.MaxMessage),
 		carried: peer.NewShares(carriedShare, peer.MaxMessage), callBacks: peer.NewShares(1, 1),

@@ -166,7 +166,6 @@ func (f *Feed) poll(ctx context.Context, name string, lane Lane, l *link) error 
 	want := Want{Lane: lane, Own: f.options.Auditor}
 	var told Vector
 	var rolled time.Time
-	var absent absence
 	for {
 		have := f.vectorFor(name, want)
 		if want.Have = have; !want.Own {
@@ -180,10 +179,6 @@ func (f *Feed) poll(ctx context.Context, name string, lane Lane, l *link) error 
 		page, fresh, err := f.pull(ctx, name, want)
 		if err != nil {
 			return err
-		}
-		if !want.Own {
-			absent = f.absences.take(name, page, absent)
-			want.AbsentSum = absent.sum
 		}
 		level := f.isLevel(name, page)
 		f.mu.Lock()
@@ -254,7 +249,6 @@ func (f *Feed) awaitAnswer(ctx context.Context, name string) {
 // pull takes in one page, after both nodes have been offered the newer of their directories.
 func (f *Feed) pull(ctx context.Context, name string, want Want) (page Page, fresh int, err error) {
 	want.Serial, want.Version, want.Problem = f.env.Directory.Get().Serial(), f.options.Version, f.roll.ownProblem()
-	want.LacksPages = f.roll.lacksPages()
 	asked := time.Now()
 	if page, err = call(ctx, f, name, Pull, want); err != nil {
 		return page, 0, err

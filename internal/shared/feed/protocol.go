@@ -67,10 +67,6 @@ type Want struct {
 	Beat time.Duration `cbor:",omitzero"`
 	// Spell, unless zero, is the last Page.Spell. Another ends the wait.
 	Spell uint64 `cbor:",omitzero"`
-	// LacksPages means that the caller may lack some of the almanac that it has promised to keep.
-	LacksPages bool `cbor:",omitzero"`
-	// AbsentSum is that of the last Page.
-	AbsentSum uint64 `cbor:",omitzero"`
 }
 
 // Page answers a Want.
@@ -92,9 +88,6 @@ type Page struct {
 	Route   []string   `cbor:",omitzero"`
 	Roll    []Sighting `cbor:",omitzero"`
 	Unheard []string   `cbor:",omitzero"`
-	// Absent, for a relay's poll, is a big-endian number with a bit for the place of each absent relay. It is left out if the caller has its sum.
-	Absent    []byte `cbor:",omitempty"`
-	AbsentSum uint64 `cbor:",omitzero"`
 	// Spell names the last run of the node's own Unresolved blocks. SpellOver means that no more belong to it.
 	Spell     uint64 `cbor:",omitzero"`
 	SpellOver bool   `cbor:",omitzero"`

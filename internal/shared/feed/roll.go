@@ -1,7 +1,6 @@
 package feed
 
 import (
-	"math/big"
 	"strings"
 	"sync"
 	"time"
@@ -21,23 +20,20 @@ const (
 type Presence struct {
 	Name, Version, Problem string
 	LastHeard              time.Time // zero if never
-	lacksPages             bool
 }
 
 // Sighting is a Presence as it travels. It has an age, since clocks differ.
 type Sighting struct {
-	Name       string        `cbor:"n"`
-	Version    string        `cbor:"v"`
-	Problem    string        `cbor:"p,omitempty"`
-	Age        time.Duration `cbor:"a"`
-	LacksPages bool          `cbor:"l,omitempty"`
+	Name    string        `cbor:"n"`
+	Version string        `cbor:"v"`
+	Problem string        `cbor:"p,omitempty"`
+	Age     time.Duration `cbor:"a"`
 }
 
 type roll struct {
 	mu           sync.Mutex
 	direct, told map[string]Presence
 	own          string
-	lackEnds     time.Time
 }
 
 // TellProblem sets what this node's polls say is wrong with it. Empty means nothing.
@@ -53,19 +49,6 @@ func (r *roll) ownProblem() string {
 	return r.own
 }
 
-// LackPagesUntil sets until when this relay's polls say that others must not count on its pages of the almanac.
-func (f *Feed) LackPagesUntil(end time.Time) {
-	f.roll.mu.Lock()
-	defer f.roll.mu.Unlock()
-	f.roll.lackEnds = end
-}
-
-func (r *roll) lacksPages() bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return time.Now().Before(r.lackEnds)
-}
-
 // latest needs r.mu.
 func (r *roll) latest(name string) Presence {
 	p := r.direct[name]
@@ -76,22 +59,9 @@ func (r *roll) latest(name string) Presence {
 	return p
 }
 
-// absent has a bit for the place of each relay that is unheard, or lacks pages.
-func (r *roll) absent(relays []directory.Node) *big.Int {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	places, now := new(big.Int), clock.Now()
-	for place := range relays {
-		if p := r.latest(relays[place].Name); p.lacksPages || now.Sub(p.LastHeard) >= unheardAfter {
-			places.SetBit(places, place, 1)
-		}
-	}
-	return places
-}
-
 // Roll lists, at an auditor, every auditor and relay of the directory.
 func (f *Feed) Roll() (all []Presence) {
-	f.roll.note(f.env.Self, f.options.Version, f.roll.ownProblem(), false)
+	f.roll.note(f.env.Self, f.options.Version, f.roll.ownProblem())
 	d := f.env.Directory.Get()
 	f.roll.mu.Lock()
 	for _, name := range d.Everyone() {
@@ -109,14 +79,14 @@ func (f *Feed) Roll() (all []Presence) {
 	return all
 }
 
-func presence(name, version, problem string, heard time.Time, lacksPages bool) Presence {
-	return Presence{name, printable(version, maxVersionSize), printable(problem, maxProblemSize), heard, lacksPages}
+func presence(name, version, problem string, heard time.Time) Presence {
+	return Presence{name, printable(version, maxVersionSize), printable(problem, maxProblemSize), heard}
 }
 
-func (r *roll) note(name, version, problem string, lacksPages bool) {
+func (r *roll) note(name, version, problem string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.direct[name] = presence(name, version, problem, clock.Now(), lacksPages)
+	r.direct[name] = presence(name, version, problem, clock.Now())
 }
 
 func (r *roll) firstHand(skip func(string) bool) (sightings []Sighting) {
@@ -124,7 +94,7 @@ func (r *roll) firstHand(skip func(string) bool) (sightings []Sighting) {
 	defer r.mu.Unlock()
 	for name, p := range r.direct {
 		if age := clock.Now().Sub(p.LastHeard); age < 3*rollEvery && !skip(name) {
-			sightings = append(sightings, Sighting{Name: name, Version: p.Version, Problem: p.Problem, Age: age, LacksPages: p.lacksPages})
+			sightings = append(sightings, Sighting{Name: name, Version: p.Version, Problem: p.Problem, Age: age})
 		}
 	}
 	return sightings
@@ -136,7 +106,7 @@ func (r *roll) merge(sightings []Sighting, d *directory.Directory) {
 	for _, s := range sightings {
 		heard := clock.Now().Add(-max(s.Age, 0))
 		if _, listed := d.Node(s.Name); listed && heard.After(r.told[s.Name].LastHeard) {
-			r.told[s.Name] = presence(s.Name, s.Version, s.Problem, heard, s.LacksPages)
+			r.told[s.Name] = presence(s.Name, s.Version, s.Problem, heard)
 		}
 	}
 }

@@ -89,7 +89,7 @@ func (f *Feed) servePull(ctx context.Context, from string, want Want) (page Page
 		}
 	}
 	if f.options.Auditor {
-		f.roll.note(from, want.Version, want.Problem, want.LacksPages)
+		f.roll.note(from, want.Version, want.Problem)
 	}
 	changed := f.env.Directory.Changed()
 	spell, spellOver, nextSpell := f.spells.latest()
@@ -121,12 +121,6 @@ func (f *Feed) servePull(ctx context.Context, from string, want Want) (page Page
 	}
 	if want.Own {
 		page.Spell, page.SpellOver = spell, spellOver
-	}
-	if want.Turn != 0 && f.options.Auditor {
-		absent := f.absent(d)
-		if page.AbsentSum = absent.sum; want.AbsentSum != absent.sum {
-			page.Absent = absent.places.Bytes()
-		}
 	}
 	if want.Roll && f.isAuditor(from) {
 		page.Roll = append(f.roll.firstHand(f.isAuditor), Sighting{Name: f.env.Self, Version: f.options.Version, Problem: f.roll.ownProblem()})
