@@ -156,6 +156,8 @@ func (r *Relay) evidenceAgainst(h head.Head, room *extras) (encoded []byte) {
 	}
 	if e, ok := r.public.Accuse(h); ok {
 		encoded, _ = e.MarshalJSON() // Only the zero Evidence fails.
+	} else {
+		encoded = r.public.EvidenceOn(entry.HeadKey(h))
 	}
 	room.bytes += len(encoded)
 	return encoded

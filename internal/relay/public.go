@@ -32,6 +32,15 @@ func (p *public) HasCopies(h head.Head) bool {
 	return p.Feed.Heartbeat.HasCopies(entry.HeadKey(h).Short())
 }
 
+// Check also knows the heads that evidence names, which are mostly older than the mirror's hashes.
+func (p *public) Check(log head.LogID, tree head.Tree) ledger.Verdict {
+	verdict := p.Ledger.Check(log, tree)
+	if verdict == ledger.Unresolved && p.EvidenceAgainstTree(log, tree) != nil {
+		return ledger.Conflicting
+	}
+	return verdict
+}
+
 func (p *public) HasForked(log head.LogID) bool {
 	count, _ := p.ForkCount(log)
 	return count > 0

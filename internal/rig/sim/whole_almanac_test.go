@@ -90,6 +90,17 @@ func TestHeadsThatCameOnceEnterOnlyWithinAQuota(t *testing.T) {
 	})
 }
 
+func TestAVictimsHeadGetsItsEvidenceAtAnyRelay(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w, log, _ := pagedWorld(t, 8, simlog.Tiles)
+		fork := oldFork(log, 70_001)
+		w.mustGive(w.relays[0], fork)
+		w.Within(10*time.Minute, "every relay gives the evidence", sim.Every(w.relays, func(name string) bool {
+			return w.HandIn(name, w.NewClient(), w.Open(fork.Note)).Evidence != nil
+		}))
+	})
+}
+
 func TestLateHeadsGoIntoSupplementsUntilAPageHasDoubledAndAnswersGoOn(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		w, log, heads := pagedWorld(t, 8, simlog.Tiles, func(w *world) { w.Net.Delay = 10 * time.Millisecond })
