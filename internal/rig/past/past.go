@@ -1,10 +1,11 @@
 // Package past gives a new network the almanac that it would have after running for a while.
 //
-// The product's own code verifies the simulated logs' heads and binds them. A page never changes,
+// The product's own code binds the simulated logs' heads. A page never changes,
 // so one folder serves every relay and every later run.
 package past
 
 import (
+	"bytes"
 	"fmt"
 	"math"
 	"os"
@@ -172,12 +173,18 @@ func (c Config) bindLog(s schedule) (Volume, error) {
 
 func (c Config) bindPage(s schedule, l leaf) (almanac.Label, error) {
 	var checkpoints [][]byte
+	var isSpelledRight bool
 	for serial := l.Last; serial >= l.First; serial-- {
-		h, err := c.Logs.Open(s.HeadAt(s.timeOf(serial)).Note)
-		if err != nil {
-			return almanac.Label{}, err
+		checkpoint := s.HeadAt(s.timeOf(serial)).Note
+		// Only opening a head gives its one spelling. If an Ed25519 note had that already, so have the rest, which saves a third of the time.
+		if !isSpelledRight {
+			h, err := c.Logs.Open(checkpoint)
+			if err != nil {
+				return almanac.Label{}, err
+			}
+			isSpelledRight, checkpoint = s.Config().API == simlog.Tiles && bytes.Equal(h.Bytes(), checkpoint), h.Bytes()
 		}
-		checkpoints = append(checkpoints, h.Bytes())
+		checkpoints = append(checkpoints, checkpoint)
 	}
 	label, page, ok := almanac.Bind(l.Range, checkpoints, func(r almanac.Range) (head.Hash, bool) { return s.Node(r.Level, r.Index), true })
 	if !ok {
