@@ -88,7 +88,8 @@ type CPU struct {
 	busy     time.Duration
 	bill     Bill
 	// slices has what each paced loop may still do before it gives way.
-	slices map[Item]time.Duration
+	slices       map[Item]time.Duration
+	longestSlice time.Duration
 }
 
 // SetSlowdown makes work take so many times as long as on a real core. With zero it is only counted.
@@ -96,6 +97,17 @@ func (c *CPU) SetSlowdown(times float64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.slowdown = times
+}
+
+// realSlice is the longest that a clock.Pacer keeps the core.
+const realSlice = 10 * time.Millisecond
+
+// StretchSlices lets a paced loop do as much in a slice as on a real core, and not only work for as long.
+// The core's queue then grows to seconds, which tries all that takes a delay for a failure.
+func (c *CPU) StretchSlices() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.longestSlice = time.Duration(float64(realSlice) * c.slowdown)
 }
 
 // Queue is how long new work would wait.
@@ -143,13 +155,12 @@ func (c *CPU) doQuickly(item Item, units int) {
 
 // doPaced is do for a loop with a clock.Pacer, which keeps the core for a quarter of its last wait.
 func (c *CPU) doPaced(item Item) {
-	const longestSlice = 10 * time.Millisecond
 	takes, waits := c.queue(item, 0)
 	c.mu.Lock()
 	c.slices[item] -= takes
 	usedUp := c.slices[item] < 0
 	if usedUp {
-		c.slices[item] = min(waits/4, longestSlice)
+		c.slices[item] = min(waits/4, c.longestSlice)
 	}
 	c.mu.Unlock()
 	if usedUp {
@@ -175,7 +186,7 @@ type CPUs map[string]*CPU
 func (n *Network) UseCPUs(slowdown float64) CPUs {
 	all := CPUs{}
 	for _, name := range append(n.Names(directory.Relay), n.Names(directory.Auditor)...) {
-		all[name] = &CPU{slowdown: slowdown, bill: Bill{}, slices: map[Item]time.Duration{}}
+		all[name] = &CPU{slowdown: slowdown, bill: Bill{}, slices: map[Item]time.Duration{}, longestSlice: realSlice}
 	}
 	n.Net.Work = func(node, method string, size int) {
 		if peer.IsQuick(method) {

@@ -117,9 +117,9 @@ func TestANetworkWorksOnAtTwiceItsCapacity(t *testing.T) {
 	simulate(t, hardTime{rated: wholeNetwork, times: 2, length: 2 * time.Minute, missed: allGoals}.play)
 }
 
-func TestANetworkWorksOnAtFourTimesItsCapacity(t *testing.T) {
+func TestANetworkWithLongQueuesWorksOnAtFourTimesItsCapacity(t *testing.T) {
 	needLong(t)
-	simulate(t, hardTime{rated: wholeNetwork, times: 4, length: 2 * time.Minute, missed: allGoals}.play)
+	simulate(t, hardTime{rated: longSlices, times: 4, length: 2 * time.Minute, missed: allGoals}.play)
 }
 
 func TestANetworkWorksOnAtTenTimesItsCapacity(t *testing.T) {

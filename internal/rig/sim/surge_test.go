@@ -23,6 +23,7 @@ type rated struct {
 var (
 	// Its auditors are the limit.
 	wholeNetwork = rated{surgeNetwork{relayCount: 8, auditorCount: 5, busiestRelay: 30, otherRelays: 30, eachAuditor: 35}, capacity{55, 160}}
+	longSlices   = rated{surgeNetwork{relayCount: 8, auditorCount: 5, busiestRelay: 30, otherRelays: 30, eachAuditor: 35, longSlices: true}, capacity{55, 160}}
 	// Its relays are the limit.
 	slowRelays  = rated{surgeNetwork{relayCount: 8, auditorCount: 5, busiestRelay: 50, otherRelays: 50, eachAuditor: 15}, capacity{55, 155}}
 	oneRelay    = rated{surgeNetwork{relayCount: 8, auditorCount: 5, busiestRelay: 40, otherRelays: 10, eachAuditor: 10, oneRelay: true}, capacity{45, 130}}
@@ -39,7 +40,7 @@ func (r rated) withLogs(quota int, delay time.Duration) rated {
 
 var (
 	surgeSteps = flag.String("surge", "", "the steps of TestSurgeByHand, as in 2x60,0.67x60: times the capacity, and seconds; 1x30/2 has half of each core")
-	surgeOn    = flag.String("surge-on", "network", "its network: network, slow-relays, one-relay, mature-relay, limited-logs or late-logs")
+	surgeOn    = flag.String("surge-on", "network", "its network: network, long-slices, slow-relays, one-relay, mature-relay, limited-logs or late-logs")
 )
 
 // TestSurgeByHand prints what a network does under the loads that the flags name.
@@ -48,7 +49,7 @@ func TestSurgeByHand(t *testing.T) {
 		t.Skip("set -surge to run this")
 	}
 	network, known := map[string]rated{
-		"network": wholeNetwork, "slow-relays": slowRelays, "one-relay": oneRelay, "mature-relay": matureRelay,
+		"network": wholeNetwork, "long-slices": longSlices, "slow-relays": slowRelays, "one-relay": oneRelay, "mature-relay": matureRelay,
 		"limited-logs": wholeNetwork.withLogs(slowLogQuota, 0), "late-logs": wholeNetwork.withLogs(0, 2*time.Second),
 	}[*surgeOn]
 	if !known {

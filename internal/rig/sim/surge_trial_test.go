@@ -33,6 +33,7 @@ type surgeNetwork struct {
 	oneRelay                               bool // has all the clients
 	logQuota                               int  // requests a second to one log, for all auditors together
 	mature                                 bool
+	longSlices                             bool // at the auditors
 	logDelay                               time.Duration
 }
 
@@ -97,6 +98,11 @@ func newSurge(t *testing.T, n surgeNetwork) *surge {
 	}
 	s.cpus = s.UseCPUs(0)
 	s.slowDown(1)
+	if n.longSlices {
+		for _, name := range s.auditors {
+			s.cpus[name].StretchSlices()
+		}
+	}
 	charge := s.Prepare
 	s.Prepare = func(env *host.Env) {
 		env.LogClient.Transport = delayedLog{env.LogClient.Transport, n.logDelay}
