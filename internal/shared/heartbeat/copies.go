@@ -10,7 +10,8 @@ import (
 // HasSpareCopies reports whether a key is here, and fresh words put it at so many neighbours
 // that it would have its copies even if two had been lost since. It calls nobody.
 func (h *Heartbeat) HasSpareCopies(key Key) bool {
-	return false
+	now := time.Now()
+	return h.isHeld(key, margin, func(n *neighbour) bool { return n.isFresh(now) })
 }
 
 // HasCopies reports whether a key is here, and enough neighbours have vouched for it

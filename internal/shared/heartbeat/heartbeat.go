@@ -76,6 +76,10 @@ func (h *Heartbeat) Run(ctx context.Context) {
 	defer must.Wait(&calling)
 	calling.Go(func() { h.callNeighbours(ctx) })
 	for h.load.awaitBeat(ctx) {
+		// With fewer hand-ins than beats, it is cheaper that each asks for itself.
+		if h.Load() > Quiet {
+			h.Ask()
+		}
 	}
 }
 

@@ -146,7 +146,7 @@ func (h *Heartbeat) choose() {
 		wanted = min(wanted+h.extra, MostAsked)
 	}
 	if isWide {
-		wanted = max(wanted, r.quorum.Total+spareAsked)
+		wanted = max(wanted, r.quorum.Total+margin+spareAsked)
 	}
 	var live, useful []string
 	var down []*neighbour
