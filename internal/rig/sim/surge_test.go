@@ -27,7 +27,7 @@ var (
 	// Its relays are the limit.
 	slowRelays  = rated{surgeNetwork{relayCount: 8, auditorCount: 5, busiestRelay: 50, otherRelays: 50, eachAuditor: 15}, capacity{55, 155}}
 	oneRelay    = rated{surgeNetwork{relayCount: 8, auditorCount: 5, busiestRelay: 40, otherRelays: 10, eachAuditor: 10, oneRelay: true}, capacity{45, 130}}
-	matureRelay = rated{surgeNetwork{relayCount: 8, auditorCount: 5, busiestRelay: 60, otherRelays: 10, eachAuditor: 10, oneRelay: true, mature: true}, capacity{60, 0}}
+	matureRelay = rated{surgeNetwork{relayCount: 8, auditorCount: 5, busiestRelay: 60, otherRelays: 10, eachAuditor: 10, oneRelay: true, mature: true}, capacity{85, 0}}
 )
 
 // slowLogQuota gives each auditor one request a second. For a real core's hand-ins, that is a log that allows 150.

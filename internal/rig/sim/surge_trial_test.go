@@ -71,11 +71,11 @@ type sample struct {
 
 // A victim hands in its fork once.
 type victim struct {
-	at      time.Time
-	relay   int
-	refuted bool // by the relay's mirror
-	status  int
-	out     time.Time // when the last auditor held it
+	at         time.Time
+	relay      int
+	refuted    bool // by the relay's mirror
+	status     int
+	first, out time.Time // when the first auditor held it, and the last
 }
 
 const sampleEvery, victimEvery = 10 * time.Second, 2 * time.Second
@@ -204,23 +204,24 @@ func (s *surge) sendVictim() {
 }
 
 func (s *surge) watch(v *victim, h head.Head) {
-	for _, name := range s.auditors {
-		for s.Verdict(name, h) == "" {
-			if !clock.Sleep(s.t.Context(), max(100*time.Millisecond, time.Since(v.at)/50)) {
-				return
-			}
+	for lacking := slices.Clone(s.auditors); len(lacking) > 0 && clock.Sleep(s.t.Context(), max(100*time.Millisecond, time.Since(v.at)/50)); {
+		lacking = slices.DeleteFunc(lacking, func(name string) bool { return s.Verdict(name, h) != "" })
+		s.mu.Lock()
+		if len(lacking) < len(s.auditors) && v.first.IsZero() {
+			v.first = time.Now()
 		}
+		if len(lacking) == 0 {
+			v.out = time.Now()
+		}
+		s.mu.Unlock()
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	v.out = time.Now()
 }
 
 // worstFork is the longest exposure among one kind of forks. Those that are not out count until now.
 func (s *surge) worstFork(refuted bool) (worst time.Duration, notOut int, text string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	var waits []time.Duration
+	var waits, toFirst []time.Duration
 	for _, v := range s.victims {
 		if v.refuted != refuted {
 			continue
@@ -228,15 +229,19 @@ func (s *surge) worstFork(refuted bool) (worst time.Duration, notOut int, text s
 		if v.out.IsZero() {
 			notOut++
 		}
+		toFirst = append(toFirst, cmp.Or(v.first, time.Now()).Sub(v.at).Round(100*time.Millisecond))
 		wait := cmp.Or(v.out, time.Now()).Sub(v.at).Round(100 * time.Millisecond)
 		if waits = append(waits, wait); wait >= worst {
 			worst, text = wait, fmt.Sprintf("came at %v to the relay of rank %d and got status %d", v.at.Sub(s.began), v.relay+1, v.status)
 		}
 	}
-	if slices.Sort(waits); len(waits) == 0 {
+	if len(waits) == 0 {
 		return 0, 0, "none"
 	}
-	return worst, notOut, fmt.Sprintf("%d of %d not out; median %v; the worst took %v, %s", notOut, len(waits), waits[len(waits)/2], worst, text)
+	slices.Sort(waits)
+	slices.Sort(toFirst)
+	return worst, notOut, fmt.Sprintf("%d of %d not out; median %v, and %v to the first auditor; the worst took %v, %s",
+		notOut, len(waits), waits[len(waits)/2], toFirst[len(waits)/2], worst, text)
 }
 
 func (s *surge) sample() sample {
