@@ -38,9 +38,16 @@ func (r rated) withLogs(quota int, delay time.Duration) rated {
 	return r
 }
 
+func (r rated) faster(times float64) rated {
+	r.busiestRelay, r.otherRelays, r.eachAuditor = r.busiestRelay/times, r.otherRelays/times, r.eachAuditor/times
+	r.handIns, r.receipts = r.handIns*times, r.receipts*times
+	return r
+}
+
 var (
 	surgeSteps = flag.String("surge", "", "the steps of TestSurgeByHand, as in 2x60,0.67x60: times the capacity, and seconds; 1x30/2 has half of each core")
 	surgeOn    = flag.String("surge-on", "network", "its network: network, long-slices, slow-relays, one-relay, mature-relay, limited-logs or late-logs")
+	surgeSpeed = flag.Float64("surge-speed", 1, "how many times faster its cores and loads are, to tell what comes only from their slowness")
 )
 
 // TestSurgeByHand prints what a network does under the loads that the flags name.
@@ -55,6 +62,7 @@ func TestSurgeByHand(t *testing.T) {
 	if !known {
 		t.Fatalf("-surge-on names no network: %q", *surgeOn)
 	}
+	network = network.faster(*surgeSpeed)
 	simulate(t, func(t *testing.T) {
 		s, steps := newSurge(t, network.surgeNetwork), strings.Split(*surgeSteps, ",")
 		s.offer(network.handIns*2/3, sampleEvery, false)
