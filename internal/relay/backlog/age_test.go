@@ -62,7 +62,7 @@ func TestOverdueHeadsOfALogWithoutRoomHoldNoOtherUp(t *testing.T) {
 func TestALineGivesEachHeadOnceAndKeepsLittleOfThoseThatLeft(t *testing.T) {
 	const length = 200
 	var q queue
-	l, random, left := q.lineOf(head.LogID{}), rand.New(rand.NewPCG(1, 2)), map[uint64]bool{}
+	l, random, left := q.lineOf(lineID{}), rand.New(rand.NewPCG(1, 2)), map[uint64]bool{}
 	l.first = math.MaxUint32 - length
 	for number := uint64(1); number < 100*length; number++ {
 		if q.push(l, slot{number: number, turn: random.Uint32() * random.Uint32N(2)}); number <= length {

@@ -1,7 +1,8 @@
 // Package backlog keeps a relay's own heads from their hand-in until the road has room for them.
 //
 // A head first waits for its crowd. Then logs take turns, and within a log its clients do, each
-// with its oldest head. Heads that have waited long get every second turn, oldest first.
+// with its oldest head. Heads that the mirror proves consistent get few of those turns.
+// Heads that have waited long get two turns in three, oldest first.
 //
 // Heads that outgrow the memory wait on the disk, under a key that ends with
 // the process: it is custody that keeps them durable, or else the [Saver]. Whose a head is never reaches the disk.
@@ -55,13 +56,18 @@ type Entry struct {
 	Came timing.Stamp `cbor:"c,omitzero"`
 	// Inherited is set for a head from a lapsed relay's parcel. It counts as bulk.
 	Inherited bool `cbor:"-"`
-	// Lodged is set if custody is asked to keep the head. Ticket and Index say where its receipt belongs.
-	Lodged bool   `cbor:"l,omitzero"`
+	// Lodged is set if custody is asked to keep the head.
+	Lodged bool `cbor:"l,omitzero"`
+	// Consistent is set for a head that the mirror proves to be no fork.
+	Consistent bool `cbor:"o,omitzero"`
+	// Ticket and Index say where its receipt belongs.
 	Ticket string `cbor:"t,omitzero"`
 	Index  int    `cbor:"i,omitzero"`
 	// Saved is its number at the Saver, if it has one.
 	Saved uint64 `cbor:"v,omitzero"`
 }
+
+func (e Entry) line() lineID { return lineID{e.Head.LogID(), e.Consistent} }
 
 // Turn is an entry that has left the line. It keeps its room until End. Its Head is zero if its key is no longer listed.
 type Turn struct {
@@ -199,8 +205,9 @@ func (b *Backlog) Add(client uint64, entries []Entry, came time.Time) (taken []b
 		if e.Bulk && max(len(entries), int(e.Among)) > seatsPerClient {
 			seat = floodSeat
 		}
-		if taken[i] = b.add(e, client, seat, came); !taken[i] && !e.Spare {
-			b.add(Entry{Head: e.Head, Spare: true, Unkept: e.Unkept || e.Lodged, WaitUntil: e.WaitUntil}, client, seat, came)
+		taken[i] = b.add(e, client, seat, came)
+		if !taken[i] && !e.Spare {
+			b.add(Entry{Head: e.Head, Consistent: e.Consistent, Spare: true, Unkept: e.Unkept || e.Lodged, WaitUntil: e.WaitUntil}, client, seat, came)
 		}
 	}
 	return taken
@@ -280,7 +287,7 @@ func (b *Backlog) add(e Entry, client uint64, seat int, came time.Time) bool {
 func (b *Backlog) hold(e Entry, s slot, came time.Time) {
 	s.number = b.shelf.put(e)
 	b.counts.addUncrowded(s, 1)
-	b.uncrowded = append(b.uncrowded, held{s, b.queues[s.class].lineOf(e.Head.LogID()), came.Sub(b.began)})
+	b.uncrowded = append(b.uncrowded, held{s, b.queues[s.class].lineOf(e.line()), came.Sub(b.began)})
 }
 
 // Release puts the heads that came until cutoff in line.

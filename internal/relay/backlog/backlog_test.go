@@ -48,7 +48,7 @@ func take(b *Backlog, isUrgent bool, most int) (sizes []int64) {
 func TestLogsAndClientsTakeTurnsInMemoryAndOnTheDisk(t *testing.T) {
 	for _, memory := range []int{0, 2000, 1 << 20} {
 		b := Open(kv.NewMemory(), prefix, 1<<20, memory)
-		b.queues[ordinary].lineOf(busy.Head(head.Tree{N: 1}).LogID()).round = 1<<31 - 2
+		b.queues[ordinary].lineOf(lineID{log: busy.Head(head.Tree{N: 1}).LogID()}).round = 1<<31 - 2
 		for range 2 {
 			add(b, busy, 1, 1, 2, 3, 4)
 			add(b, busy, 2, 11, 12)
@@ -65,7 +65,7 @@ func TestLogsAndClientsTakeTurnsInMemoryAndOnTheDisk(t *testing.T) {
 
 func TestNewcomersPassAFlood(t *testing.T) {
 	const flooders, each, newcomers = 50, 2000, 100
-	l := new(queue).lineOf(head.LogID{})
+	l := new(queue).lineOf(lineID{})
 	for i := range uint32(flooders * each) {
 		l.add(slot{turn: i % flooders})
 	}

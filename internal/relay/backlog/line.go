@@ -12,27 +12,35 @@ const (
 	cells = 1 << 13
 	// Beyond crowdedCells, others may have all of a seat's cells by chance. One round is forgiven, since it would double the wait.
 	crowdedCells = cells / 32
+	// Overdue heads have turnsByAge in a row. Of the other turns, consistent heads have one in consistentTurns while others wait.
+	turnsByAge, consistentTurns = 2, 10
 )
 
-// queue gives logs their turns. The zero value is ready.
+// queue gives lines their turns. The zero value is ready.
 type queue struct {
-	lines map[head.LogID]*line
+	lines map[lineID]*line
 	// turns has the lines that are not empty, the next one first.
 	turns []*line
 	// Heads with a number up to overdue have waited long.
 	overdue uint64
-	// byAge is set if the next turn belongs to an overdue head.
-	byAge bool
+	// byAge counts the turns in a row that overdue heads have had, and inTurn all the others.
+	byAge, inTurn int
 }
 
-func (q *queue) lineOf(log head.LogID) *line {
+// A log has one line for its consistent heads, and one for the others.
+type lineID struct {
+	log        head.LogID
+	consistent bool
+}
+
+func (q *queue) lineOf(id lineID) *line {
 	if q.lines == nil {
-		q.lines = map[head.LogID]*line{}
+		q.lines = map[lineID]*line{}
 	}
-	if q.lines[log] == nil {
-		q.lines[log] = &line{log: log, seed: maphash.MakeSeed()}
+	if q.lines[id] == nil {
+		q.lines[id] = &line{lineID: id, seed: maphash.MakeSeed()}
 	}
-	return q.lines[log]
+	return q.lines[id]
 }
 
 func (q *queue) push(l *line, s slot) {
@@ -42,17 +50,22 @@ func (q *queue) push(l *line, s slot) {
 	l.add(s)
 }
 
-// pop gives every second turn to the oldest head, if that is overdue. So whatever comes
-// later, an overdue head waits for no more than two turns for each head that came before it.
-func (q *queue) pop(hasRoom func(head.LogID) bool) (s slot, ok bool) {
-	if q.byAge {
-		s, ok = q.popOldest(hasRoom)
+// pop gives two turns in three to the oldest head, if that is overdue. So whatever comes
+// later, an overdue head waits for no more than three turns for each two heads that came before it.
+func (q *queue) pop(hasRoom func(head.LogID) bool) (slot, bool) {
+	if l := q.oldest(hasRoom); q.byAge < turnsByAge && l != nil && l.slots[0].number <= q.overdue {
+		q.byAge++
+		return q.takeOldest(l), true
 	}
-	q.byAge = !ok
+	consistent := q.inTurn%consistentTurns == consistentTurns-1
+	s, ok := q.popInTurn(consistent, hasRoom)
+	if !ok {
+		s, ok = q.popInTurn(!consistent, hasRoom)
+	}
 	if ok {
-		return s, true
+		q.byAge, q.inTurn = 0, q.inTurn+1
 	}
-	return q.popInTurn(hasRoom)
+	return s, ok
 }
 
 // oldest returns the line with the oldest head among some logs, or nil.
@@ -65,34 +78,31 @@ func (q *queue) oldest(among func(head.LogID) bool) (found *line) {
 	return found
 }
 
-func (q *queue) popOldest(hasRoom func(head.LogID) bool) (slot, bool) {
-	l := q.oldest(hasRoom)
-	if l == nil || l.slots[0].number > q.overdue {
-		return slot{}, false
-	}
+func (q *queue) takeOldest(l *line) slot {
 	s := l.take(l.first)
 	if len(l.slots) == 0 {
 		q.turns = slices.DeleteFunc(q.turns, func(other *line) bool { return other == l })
 	}
-	return s, true
+	return s
 }
 
-func (q *queue) popInTurn(hasRoom func(head.LogID) bool) (s slot, ok bool) {
-	for i := 0; i < len(q.turns) && !ok; i++ {
-		l := q.turns[0]
-		if ok = hasRoom(l.log); ok {
-			s = l.next()
-		}
-		if q.turns = q.turns[1:]; len(l.slots) > 0 {
-			q.turns = append(q.turns, l)
-		}
+func (q *queue) popInTurn(consistent bool, hasRoom func(head.LogID) bool) (slot, bool) {
+	i := slices.IndexFunc(q.turns, func(l *line) bool { return l.consistent == consistent && hasRoom(l.log) })
+	if i < 0 {
+		return slot{}, false
 	}
-	return s, ok
+	l := q.turns[i]
+	s := l.next()
+	q.turns = slices.Delete(q.turns, i, i+1)
+	if len(l.slots) > 0 {
+		q.turns = append(q.turns, l)
+	}
+	return s, true
 }
 
 // line orders one log's heads both by age and in rounds. A client's seat has at most one head in each round.
 type line struct {
-	log head.LogID
+	lineID
 	// slots is in the order of arrival. The first, whose position is first, has not been taken.
 	slots []slot
 	first uint32
@@ -149,7 +159,7 @@ func (l *line) take(position uint32) slot {
 	}
 	l.waiting--
 	if l.waiting == 0 {
-		*l = line{log: l.log, seed: l.seed} // A drained line gives its memory back.
+		*l = line{lineID: l.lineID, seed: l.seed} // A drained line gives its memory back.
 	} else if len(l.calls) > 2*l.waiting {
 		l.calls = slices.DeleteFunc(l.calls, l.isSpent)
 		heap.Init(&l.calls)

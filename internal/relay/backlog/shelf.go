@@ -16,7 +16,7 @@ import (
 )
 
 // entryBytes is what an entry takes in memory beside its checkpoint.
-const entryBytes = 336
+const entryBytes = 400
 
 // shelf keeps entries by number: in memory while that has room, and else sealed on the disk.
 type shelf struct {

@@ -2,11 +2,12 @@ package backlog
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/head/headtest"
-	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/machine/kv"
 )
 
@@ -37,9 +38,38 @@ func TestLaterHeadsOfOtherLogsKeepNoBusyLogsHeadForFiveMinutes(t *testing.T) {
 			}
 		}
 	}
-	var symptom error
 	if waited > 5*time.Minute {
-		symptom = fmt.Errorf("the last head has waited %v", waited)
+		t.Errorf("the last head has waited %v", waited)
 	}
-	knownbug.Expect(t, "K180", symptom)
+}
+
+func TestConsistentHeadsHaveATenthOfTheTurnsUntilTheyAreOverdue(t *testing.T) {
+	const each, consistent, unknown = 200, 1, 2
+	for _, memory := range []int{0, 1 << 20} {
+		b := Open(kv.NewMemory(), prefix, 1<<20, memory)
+		for client := range uint64(each) {
+			b.Add(client, []Entry{{Head: busy.Head(head.Tree{N: consistent}), Consistent: true}}, now)
+		}
+		for client := range uint64(each) {
+			add(b, busy, each+client, unknown)
+		}
+		consistentAmong := func(turns int) int {
+			return len(slices.DeleteFunc(take(b, false, turns), func(size int64) bool { return size == unknown }))
+		}
+		if got := consistentAmong(100); got != 10 {
+			t.Errorf("consistent heads had %d of 100 turns", got)
+		}
+		b.Release(now, now.Add(patience))
+		overdue := 0
+		for range 90 {
+			turn, _ := b.Next(false, anyLog, logs)
+			if turn.Head.Size() == consistent {
+				overdue++
+			}
+			b.End(turn)
+		}
+		if overdue != 63 || consistentAmong(2*each) != each-10-overdue {
+			t.Errorf("once overdue they had %d of 90 turns, or some never had one", overdue)
+		}
+	}
 }
