@@ -11,68 +11,61 @@ import (
 )
 
 const (
-	// A relay acknowledges acknowledgedWork of its road's time.
-	acknowledgedWork = 30 * time.Second
-	// It mixes spareWork more with "retry". At two thirds of its capacity, that is out within ten minutes.
-	spareWork = 150 * time.Second
+	// A relay acknowledges acknowledgedWork of its road's time. If the pace halves, that is still out within ten minutes.
+	acknowledgedWork = 3 * time.Minute
 	// It promises nothing that would keep its oldest head, or the new one, in line for longestWait with a crowd and a road.
 	longestWait = 6 * time.Minute
-	// Within that, a long backlog, as after an outage, still lets in one part in trickleShare of the pace.
-	trickleShare = 3
-	// leastPace, in heads a second, keeps room for the largest hand-in however slow the road has been.
+	// However slow the road has been, there is room for leastRoom heads, which fits the largest hand-in.
+	leastRoom = 600
+	// Those of an outage, or without a crowd, are taken to leave at leastPace a second.
 	leastPace = 20
-	// A client that has lately added fewHeads more than others brings bulk.
-	fewHeads = 64
+	// A client that has lately added fewHeads more than others brings bulk. Lately is about tallyLife.
+	fewHeads  = 64
+	tallyLife = 30 * time.Second
 )
 
-// A welcome is what becomes of a hand-in's heads that must go up.
-type welcome int
+// acknowledges reports whether the road has room for a client's heads. It sees no head, so it shows nothing of one.
+// A head that conflicts with the mirror needs no room.
+func acknowledges(load mix.Load, isBulk bool) bool {
+	longest := max(load.Pace, leastPace) * (longestWait - load.Oldest).Seconds()
+	inTime := fits(load.Waiting+load.Uncrowded, 0, longest, isBulk)
+	return inTime && (load.Outage || fits(load.Waiting, load.WaitingBulk, load.Pace*acknowledgedWork.Seconds(), isBulk))
+}
 
-const (
-	acknowledge welcome = iota
-	trickle             // acknowledged too, but the next must wait
-	mixOnly             // "retry", and they go up behind the acknowledged ones
-	turnAway            // "retry", and they are not even checked
-)
+// keeps reports whether there is room for a client's heads that got "retry" unread. They fill only what acknowledged heads leave.
+func keeps(load mix.Load, isBulk bool) bool {
+	return acknowledges(load, isBulk) && fits(load.Waiting+load.Spare, load.WaitingBulk+load.SpareBulk, load.Pace*acknowledgedWork.Seconds(), isBulk)
+}
 
-// welcomeOf sees no head, so it shows nothing of one. A head that conflicts with the mirror needs no welcome.
-func welcomeOf(load mix.Load, isBulk, trickleIsDue bool) welcome {
-	fits := func(heads, bulk int, work time.Duration) bool {
-		limit := int(max(load.Pace*work.Seconds(), leastPace*max(work, acknowledgedWork).Seconds()))
-		if isBulk {
-			return heads < limit/2
-		}
-		// Clients take turns, so bulk hardly holds this one up.
-		return heads-bulk < limit
+// fits reports whether a client may add to so many heads, of which some are bulk.
+func fits(heads, bulk int, room float64, isBulk bool) bool {
+	limit := max(int(room), leastRoom)
+	if isBulk {
+		return heads < limit/2
 	}
-	inTime := fits(load.Waiting+load.Uncrowded, 0, longestWait-load.Oldest)
-	switch {
-	case inTime && (load.Outage || fits(load.Waiting, load.WaitingBulk, acknowledgedWork)):
-		return acknowledge
-	case inTime && trickleIsDue && !isBulk && float64(load.Waiting) < load.Pace*longestWait.Seconds():
-		return trickle
-	case fits(load.Spare, load.SpareBulk, spareWork):
-		return mixOnly
-	default:
-		return turnAway
-	}
+	// Clients take turns, so bulk hardly holds this one up.
+	return heads-bulk < limit
+}
+
+// retryAfter is a third of the backlog's time, in half minutes. Finer steps could show when one head leaves.
+func retryAfter(load mix.Load) time.Duration {
+	const longest = 2 * time.Minute
+	work := time.Duration(float64(load.Waiting) / max(load.Pace, 1) * float64(time.Second))
+	return min(max((work/3).Round(time.Minute/2), time.Second), longest)
 }
 
 // Takes implements intake.Backend.
-func (r *Relay) Takes(client netip.Addr) bool {
-	got, _ := r.welcome(client, 0)
-	return got != turnAway
-}
+func (r *Relay) Takes(client netip.Addr) bool { return acknowledges(r.load(), r.isBulk(client, 0)) }
 
-// welcome decides for a client, and counts the heads that it adds.
-func (r *Relay) welcome(client netip.Addr, heads int) (got welcome, isBulk bool) {
-	load, now, due := r.load(), time.Now(), r.trickleDue.Load()
-	isBulk = r.clients.add(visitor.Of(client), heads)
-	if got = welcomeOf(load, isBulk, due == nil || now.After(*due)); got == trickle && heads > 0 {
-		next := now.Add(time.Duration(float64(trickleShare*heads) / max(load.Pace, 1) * float64(time.Second)))
-		r.trickleDue.Store(&next)
-	}
-	return got, isBulk
+// Keeps implements intake.Backend.
+func (r *Relay) Keeps(client netip.Addr) bool { return keeps(r.load(), r.isBulk(client, 0)) }
+
+// RetryAfter implements intake.Backend.
+func (r *Relay) RetryAfter() time.Duration { return retryAfter(r.load()) }
+
+// isBulk counts the heads that a client adds, and reports whether it had many before.
+func (r *Relay) isBulk(client netip.Addr, heads int) bool {
+	return r.clients.add(visitor.Of(client), heads)
 }
 
 // tallyCells makes it rare for a client to share both of its own with flooders.
@@ -96,7 +89,7 @@ func (t *tally) add(client visitor.ID, heads int) (isBulk bool) {
 	hash := maphash.Comparable(t.seed, client)
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if periods := time.Since(t.halved) / acknowledgedWork; periods > 0 {
+	if periods := time.Since(t.halved) / tallyLife; periods > 0 {
 		for i := range t.cells {
 			t.cells[i] >>= periods
 		}

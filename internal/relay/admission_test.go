@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"reflect"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -18,6 +19,25 @@ import (
 	"keelstone.example/treepollen/internal/shared/api"
 )
 
+// A welcome is what the door's two rules make of a client, from the best to the worst.
+type welcome int
+
+const (
+	acknowledge     welcome = iota
+	acknowledgeOnly         // but a head that got "retry" unread must wait
+	turnAway
+)
+
+func welcomeOf(load mix.Load, isBulk bool) welcome {
+	switch {
+	case keeps(load, isBulk):
+		return acknowledge
+	case acknowledges(load, isBulk):
+		return acknowledgeOnly
+	}
+	return turnAway
+}
+
 func TestWelcome(t *testing.T) {
 	road := func(waiting, waitingBulk, spare, spareBulk int) mix.Load {
 		return mix.Load{Waiting: waiting, WaitingBulk: waitingBulk, Spare: spare, SpareBulk: spareBulk, Pace: 1000, HasRoad: true}
@@ -26,25 +46,27 @@ func TestWelcome(t *testing.T) {
 		load        mix.Load
 		usual, bulk welcome
 	}{
-		"an outage":                     {mix.Load{Waiting: 300_000, Spare: 1e7, Pace: 1000, Outage: true}, acknowledge, turnAway},
-		"a long outage":                 {mix.Load{Waiting: 360_000, Pace: 1000, Outage: true}, mixOnly, mixOnly},
-		"a road that has just stalled":  {mix.Load{Waiting: 60_000, Pace: 1000}, mixOnly, mixOnly},
-		"a road that takes nothing":     {mix.Load{Waiting: 600}, mixOnly, mixOnly},
+		"an outage":                     {mix.Load{Waiting: 300_000, Spare: 1e7, Pace: 1000, Outage: true}, acknowledgeOnly, turnAway},
+		"a long outage":                 {mix.Load{Waiting: 360_000, Pace: 1000, Outage: true}, turnAway, turnAway},
+		"a road that has just stalled":  {mix.Load{Waiting: 180_000, Pace: 1000}, turnAway, turnAway},
+		"a road that takes nothing":     {mix.Load{Waiting: 600}, turnAway, turnAway},
 		"a wait for a crowd":            {mix.Load{Uncrowded: 100_000, Pace: 1000}, acknowledge, acknowledge},
-		"too many for one crowd":        {mix.Load{Uncrowded: 360_000, Pace: 1000}, mixOnly, mixOnly},
-		"a flood that has waited long":  {mix.Load{Waiting: 100_000, WaitingBulk: 100_000, Oldest: 5 * time.Minute, Pace: 1000}, mixOnly, mixOnly},
+		"too many for one crowd":        {mix.Load{Uncrowded: 360_000, Pace: 1000}, turnAway, turnAway},
+		"a flood that has waited long":  {mix.Load{Waiting: 100_000, WaitingBulk: 100_000, Oldest: 5 * time.Minute, Pace: 1000}, turnAway, turnAway},
 		"one head that has waited long": {mix.Load{Waiting: 1, Oldest: time.Hour, Pace: 1000}, acknowledge, acknowledge},
 		"a road that barely moved":      {mix.Load{Waiting: api.MaxHeads, Pace: 0.1, HasRoad: true}, acknowledge, acknowledge},
 		"calm":                          {road(2000, 1000, 0, 0), acknowledge, acknowledge},
-		"a flood":                       {road(16_000, 15_000, 0, 0), acknowledge, mixOnly},
+		"a flood":                       {road(91_000, 90_000, 0, 0), acknowledge, turnAway},
 		"a flood that came at once":     {road(180_100, 180_000, 1e7, 1e7), acknowledge, turnAway},
 		"a flood of nearly six minutes": {road(359_999, 359_899, 1e7, 1e7), acknowledge, turnAway},
-		"a minute's work":               {road(60_000, 0, 0, 0), mixOnly, mixOnly},
-		"that and a flood":              {road(60_000, 0, 1e7, 1e7), mixOnly, turnAway},
-		"ten minutes' work":             {road(30_000, 0, 570_000, 0), turnAway, turnAway},
-		"only spare work":               {road(0, 0, 1e7, 0), acknowledge, acknowledge},
+		"a minute's work":               {road(60_000, 0, 0, 0), acknowledge, acknowledge},
+		"that and a flood":              {road(60_000, 0, 1e7, 1e7), acknowledge, acknowledgeOnly},
+		"nearly three minutes' work":    {road(179_999, 0, 0, 0), acknowledge, turnAway},
+		"three minutes' work":           {road(180_000, 0, 0, 0), turnAway, turnAway},
+		"three minutes with spare work": {road(30_000, 0, 150_000, 0), acknowledgeOnly, acknowledgeOnly},
+		"only spare work":               {road(0, 0, 1e7, 0), acknowledgeOnly, acknowledgeOnly},
 	} {
-		if usual, bulk := welcomeOf(c.load, false, false), welcomeOf(c.load, true, true); usual != c.usual || bulk != c.bulk {
+		if usual, bulk := welcomeOf(c.load, false), welcomeOf(c.load, true); usual != c.usual || bulk != c.bulk {
 			t.Errorf("%s: got %d and for bulk %d, want %d and %d", name, usual, bulk, c.usual, c.bulk)
 		}
 	}
@@ -52,12 +74,12 @@ func TestWelcome(t *testing.T) {
 
 func TestAFloodThatOvershootsItsHalfKeepsNobodyElseOut(t *testing.T) {
 	load := mix.Load{Waiting: 1e7, WaitingBulk: 1e7 - 100, Spare: 1e7, SpareBulk: 1e7, Pace: 1000, HasRoad: true}
-	usual, bulk := welcomeOf(load, false, false), welcomeOf(load, true, true)
-	if usual != acknowledge && usual != mixOnly || bulk != turnAway {
+	usual, bulk := welcomeOf(load, false), welcomeOf(load, true)
+	if bulk != turnAway {
 		t.Fatalf("got %d and for bulk %d, want %d and %d", usual, bulk, acknowledge, turnAway)
 	}
 	var symptom error
-	if usual == mixOnly {
+	if usual == turnAway {
 		symptom = errors.New("an ordinary client is told to retry")
 	}
 	knownbug.Expect(t, "K481", symptom)
@@ -96,7 +118,7 @@ func TestAFloodBetweenTwoCrowdsKeepsNobodyElseOut(t *testing.T) {
 		}
 		w.door.load = func() mix.Load {
 			slow := w.door.mix.Load()
-			slow.Pace, slow.HasRoad = leastPace, true
+			slow.Pace, slow.HasRoad = leastRoom/acknowledgedWork.Seconds(), true
 			return slow
 		}
 		for i := range 3 {
@@ -139,19 +161,32 @@ func TestAFullRoadTakesAConflictMixesAnOldForkAndShowsNothingPending(t *testing.
 	})
 }
 
-func TestALongBacklogStillLetsInAThirdOfThePace(t *testing.T) {
+func TestAFullBacklogLetsInWhatTheRoadTakes(t *testing.T) {
 	inWorld(t, roomyBudget, func(t *testing.T, w *world) {
 		const pace, seconds = 6, 20
-		w.door.load = func() mix.Load { return mix.Load{Waiting: 200 * pace, Pace: pace, HasRoad: true} }
-		acknowledged := 0
-		for start := time.Now(); time.Since(start) < seconds*time.Second; time.Sleep(20 * time.Millisecond) {
+		start, acknowledged := time.Now(), atomic.Int64{}
+		w.door.load = func() mix.Load {
+			left := int(time.Since(start).Seconds() * pace)
+			return mix.Load{Waiting: 180*pace + int(acknowledged.Load()) - left, Pace: pace, HasRoad: true}
+		}
+		for ; time.Since(start) < seconds*time.Second; time.Sleep(20 * time.Millisecond) {
 			old := w.open(w.log.HeadAt(start.Add(-time.Duration(2+w.clients.Load()) * time.Hour)))
 			if got, _ := w.handIn(old); got[0].Status == api.Durable {
-				acknowledged++
+				acknowledged.Add(1)
 			}
 		}
-		if acknowledged < pace*seconds/4 || acknowledged > pace*seconds/3 {
-			t.Errorf("%d heads were acknowledged while the road took %d", acknowledged, pace*seconds)
+		if got := acknowledged.Load(); got < pace*seconds*9/10 || got > pace*seconds {
+			t.Errorf("%d heads were acknowledged while the road took %d", got, pace*seconds)
 		}
 	})
+}
+
+func TestRetryAfterFollowsTheBacklogInCoarseSteps(t *testing.T) {
+	for waiting, want := range map[int]time.Duration{
+		0: time.Second, 40_000: time.Second, 90_000: 30 * time.Second, 179_000: time.Minute, 181_000: time.Minute, 1e9: 2 * time.Minute,
+	} {
+		if got := retryAfter(mix.Load{Waiting: waiting, Pace: 1000}); got != want {
+			t.Errorf("behind %d heads it is %v, want %v", waiting, got, want)
+		}
+	}
 }

@@ -10,6 +10,7 @@ import (
 	"keelstone.example/treepollen/internal/machine/visitor"
 	"keelstone.example/treepollen/internal/relay/intake"
 	"keelstone.example/treepollen/internal/relay/mix"
+	"keelstone.example/treepollen/internal/shared/ledger"
 	"keelstone.example/treepollen/internal/shared/receipt"
 )
 
@@ -19,9 +20,8 @@ func (r *Relay) sendUp(ctx context.Context, in intake.HandIn, climbers []climber
 	waits := ctx.Err() == nil
 	var isBulk, hasRoom bool
 	if len(climbers) > 0 {
-		var got welcome
-		got, isBulk = r.welcome(in.Client, len(climbers))
-		hasRoom = waits && got <= trickle
+		isBulk = r.isBulk(in.Client, len(climbers))
+		hasRoom = waits && acknowledges(r.load(), isBulk)
 	}
 	entries := make([]mix.Entry, len(climbers))
 	for i := range climbers {
@@ -29,6 +29,8 @@ func (r *Relay) sendUp(ctx context.Context, in intake.HandIn, climbers []climber
 		entries[i] = r.entryOf(c.head, c, t)
 		entries[i].Bulk, entries[i].Among, entries[i].Spare = isBulk, int32(in.Among), !hasRoom && !c.urgent
 		entries[i].Lodged = ready && waits && !entries[i].Spare && c.seal && r.lodging.admits(c.stay)
+		// A canary is timed as a fork would be.
+		entries[i].Consistent = !c.urgent && in.Client.IsValid() && r.public.Check(c.head.LogID(), c.head.Tree()) == ledger.Consistent
 		entries[i].Unkept = c.seal && !entries[i].Lodged
 	}
 	taken = r.mix.HandIn(in.Client, entries)

@@ -17,10 +17,10 @@ func TestLessStrainNeverGivesAWorseWelcome(t *testing.T) {
 	for range 10_000 {
 		more := mix.Load{WaitingBulk: part(1e5), SpareBulk: part(1e6), Uncrowded: part(1e5), Oldest: time.Duration(part(600)) * time.Second, Pace: 1 + 5000*random.Float64()}
 		less := mix.Load{WaitingBulk: part(more.WaitingBulk), SpareBulk: part(more.SpareBulk), Uncrowded: part(more.Uncrowded), Oldest: more.Oldest / 2, Pace: more.Pace * (1 + random.Float64())}
-		waiting, spare, isBulk, trickleIsDue := part(1e5), part(1e6), part(1) == 0, part(1) == 0
+		waiting, spare, isBulk := part(1e5), part(1e6), part(1) == 0
 		more.Waiting, more.Spare = more.WaitingBulk+waiting, more.SpareBulk+spare
 		less.Waiting, less.Spare = less.WaitingBulk+part(waiting), less.SpareBulk+part(spare)
-		if welcomeOf(less, isBulk && part(1) == 0, trickleIsDue) > welcomeOf(more, isBulk, trickleIsDue) {
+		if welcomeOf(less, isBulk && part(1) == 0) > welcomeOf(more, isBulk) {
 			t.Fatalf("%+v is worse than %+v", less, more)
 		}
 	}
@@ -34,11 +34,11 @@ func TestFloodersKeepTheRoadBusyAndNobodyElseOut(t *testing.T) {
 			come := func(n int) welcome {
 				client := visitor.Of(netip.AddrFrom4([4]byte{10, byte(n >> 16), byte(n >> 8), byte(n)}))
 				isBulk := clients.add(client, 0)
-				got := welcomeOf(load, isBulk, false)
-				if line := map[welcome][]*int{acknowledge: {&load.Waiting, &load.WaitingBulk}, mixOnly: {&load.Spare, &load.SpareBulk}}[got]; line != nil {
+				got := welcomeOf(load, isBulk)
+				if got != turnAway {
 					clients.add(client, handIn)
-					if *line[0] += handIn; isBulk {
-						*line[1] += handIn
+					if load.Waiting += handIn; isBulk {
+						load.WaitingBulk += handIn
 					}
 				}
 				return got
@@ -53,7 +53,7 @@ func TestFloodersKeepTheRoadBusyAndNobodyElseOut(t *testing.T) {
 				}
 				// Clients take turns, so the flooders' heads leave last.
 				load.Waiting -= handIn
-				if load.WaitingBulk = min(load.WaitingBulk, load.Waiting); load.Waiting < 0 || load.Waiting > 60*pace {
+				if load.WaitingBulk = min(load.WaitingBulk, load.Waiting); load.Waiting < 0 || load.Waiting > 120*pace {
 					t.Fatalf("beside %d flooders, %d heads wait", flooders, load.Waiting)
 				}
 				time.Sleep(time.Second * handIn / pace)

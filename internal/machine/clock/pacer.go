@@ -21,9 +21,16 @@ func (p *Pacer) Pace() {
 	if now.Before(p.sliceEnd) {
 		return
 	}
-	if !p.sliceEnd.IsZero() && !awaitPoll() {
-		time.Sleep(breather)
+	if !p.sliceEnd.IsZero() {
+		GiveWay()
 	}
 	// A longer wait earns a longer slice, so that a saturated node still gets on with it.
 	p.sliceEnd = time.Now().Add(min(max(time.Since(now)/4, minSlice), maxSlice))
+}
+
+// GiveWay lets all other work go first, also that which the network has for this process.
+func GiveWay() {
+	if !awaitPoll() {
+		time.Sleep(breather)
+	}
 }

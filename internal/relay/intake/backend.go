@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"net/netip"
+	"time"
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/shared/almanac"
@@ -27,6 +28,10 @@ type Backend interface {
 	Conflicts(log head.LogID, tree head.Tree) bool
 	// Takes reports whether the road has room for a client's heads. Those that conflict need none.
 	Takes(client netip.Addr) bool
+	// Keeps reports whether there is also room for a client's heads that got "retry" unread.
+	Keeps(client netip.Addr) bool
+	// RetryAfter is how long a client that is turned away should stay away.
+	RetryAfter() time.Duration
 	// Admit blocks until the heads are durable, for a few seconds at most, and
 	// returns one result for each. With a ctx that has ended it still mixes them.
 	Admit(ctx context.Context, in HandIn) (results []api.Result, ticket string)

@@ -47,14 +47,18 @@ func TestARelayFarPastItsCapacityReadsAForkBeforeItHangsUp(t *testing.T) {
 		near, _ := net.Pipe()
 		victim := &queuedSocket{lateSocket: lateSocket{recording{Conn: near, sent: request}}}
 		ln := newListener(&waitingClients{pipes{from: client}, limit, victim}, limit, nil, func() {})
+		backend := newFakeBackend()
+		backend.full.Store(true)
+		f := newFront(t.Context(), Config{Backend: backend})
+		ln.porch = f.porch
+		startWorker(t, f.desk.late, lateParts)
 		for range limit + 1 {
 			must.Get(ln.Accept())
 		}
-		var symptom error
-		if victim.closed && request.Len() > 0 {
-			symptom = errors.New("the connection that brought a fork is closed unread")
+		if !victim.closed || request.Len() > 0 {
+			t.Errorf("the connection that brought a fork has %d bytes unread, and is closed: %v", request.Len(), victim.closed)
 		}
-		knownbug.Expect(t, "K181", symptom)
+		backend.wantCalls(t, "Mix 200")
 	})
 }
 

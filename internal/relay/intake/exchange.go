@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/netip"
 	"sync"
+	"time"
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/visitor"
@@ -52,6 +53,7 @@ type exchange struct {
 	header      http.Header // any more of it
 	answer      []byte
 	answerHeld  bool
+	retryAfter  time.Duration // counts only with 429 and 503
 
 	memory *memory
 	holder *holder // nil until the exchange is large
@@ -89,6 +91,9 @@ func (x *exchange) unread() (items []*item) {
 	}
 	return items
 }
+
+// isMostlyPublic reports whether a hand-in is worth a whole answer, though so many of its heads get "retry".
+func (x *exchange) isMostlyPublic(unknown int) bool { return 2*unknown < len(x.items) }
 
 // An answer's buffer is taken only once there is something to write, so that a hand-in that waits has none.
 var (

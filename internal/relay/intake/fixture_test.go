@@ -13,6 +13,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -117,6 +118,15 @@ func (*fakeBackend) Recall([]almanac.Query) {}
 func (b *fakeBackend) Backlog(heads int) { b.backlog.Store(int64(heads)) }
 
 func (b *fakeBackend) Takes(netip.Addr) bool { return !b.full.Load() }
+
+func (b *fakeBackend) Keeps(netip.Addr) bool { return !b.full.Load() }
+
+func (b *fakeBackend) RetryAfter() time.Duration {
+	if b.full.Load() {
+		return time.Minute
+	}
+	return time.Second
+}
 
 func (b *fakeBackend) Table() *Table { return b.table }
 

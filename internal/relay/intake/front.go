@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"runtime"
 	"runtime/debug"
+	"strconv"
 	"time"
 
 	"github.com/valyala/fasthttp"
@@ -191,7 +192,7 @@ func send(response *fasthttp.Response, x *exchange) {
 	header.SetContentType(x.contentType)
 	header.SetCanonical(allowOrigin, anyOrigin)
 	if x.status == http.StatusServiceUnavailable || x.status == http.StatusTooManyRequests {
-		header.Set("Retry-After", "1")
+		header.Set("Retry-After", strconv.Itoa(max(int(x.retryAfter.Seconds()), 1)))
 		header.Set("Access-Control-Expose-Headers", "Retry-After")
 	}
 	// A slow reader must not keep a pooled buffer that nobody has accounted for.

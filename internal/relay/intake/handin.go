@@ -73,19 +73,24 @@ func (d *desk) decide(ctx context.Context, x *exchange, pollen *Pollen) (ticket 
 		flooding := d.flood.flooding(x.from, x.suspect)
 		// A few heads may be from an honest client that shares the flooder's address.
 		if !flooding || len(unread) <= 2*turnHeads {
-			d.readLater(x, unread, hasRoom || flooding)
+			d.readLater(x, unread, flooding)
 		}
 		if flooding {
 			d.admit(ended, x, recalled, nil)
 			x.failFlooding()
 			return "", false
 		}
-		// The client must go to another relay anyway, so this one spares itself the proofs and the pollen.
-		x.shed, pollen = true, nil
+		// The client must go to another relay anyway. So this one spares itself the proofs and the pollen, unless only its road is full.
+		if hasRoom || !x.isMostlyPublic(len(unread)) {
+			x.shed, pollen = true, nil
+		}
 	}
 	ticket = d.admit(ctx, x, recalled, pollen)
 	if !caughtUp {
 		x.retryUnknownKeys()
+	}
+	if slices.ContainsFunc(x.items, func(it item) bool { return it.result.Status == api.Retry }) {
+		x.retryAfter = d.backend.RetryAfter()
 	}
 	return ticket, true
 }

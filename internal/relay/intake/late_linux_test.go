@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"testing"
@@ -8,7 +9,9 @@ import (
 
 	"keelstone.example/treepollen/internal/machine/bubble"
 	"keelstone.example/treepollen/internal/machine/knownbug"
+	"keelstone.example/treepollen/internal/shared/almanac"
 	"keelstone.example/treepollen/internal/shared/api"
+	"keelstone.example/treepollen/internal/shared/entry"
 )
 
 // turnedAway has a full relay hang up on a head from each of some clients, and then on a fork. It returns what is read once the road has room.
@@ -47,4 +50,41 @@ func TestAFullRelayReadsAnOldForkBehindThousandsOfClients(t *testing.T) {
 		symptom = errors.New("the fork was dropped unread, and needs its client's next try")
 	}
 	knownbug.Expect(t, "K48", symptom)
+}
+
+// A veiledBackend has the heads of even sizes in its almanac. Each look-up takes as long as a veiled one.
+type veiledBackend struct{ *fakeBackend }
+
+const veil = 3 * time.Millisecond
+
+func (b veiledBackend) Recall(queries []almanac.Query) {
+	time.Sleep(veil)
+	for i, q := range queries {
+		if _, tree, _ := entry.Claim(q.Raw); tree.N%2 == 0 {
+			queries[i].Entry = new(almanac.Entry)
+		}
+	}
+}
+
+func (b veiledBackend) Admit(ctx context.Context, in HandIn) ([]api.Result, string) {
+	if in.Recalled == nil {
+		time.Sleep(veil)
+	}
+	return b.fakeBackend.Admit(ctx, in)
+}
+
+func TestLookUpsInTheAlmanacDoNotStarveTheHeadsThatAreReadLate(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const clients, perSecond = 2000, 250
+		backend := veiledBackend{newFakeBackend()}
+		f := newFront(t.Context(), Config{Backend: backend})
+		startWorker(t, f.desk.late, lateParts)
+		request := requestOf(api.PollinatePath, "", slices.Concat(note(2), note(3), note(4), note(5)))
+		for n := range clients {
+			f.porch.turnsAway(client(n), request, func() bool { return true })
+			time.Sleep(time.Second / perSecond)
+		}
+		time.Sleep(time.Second)
+		backend.wantCalls(t, repeat("Mix 3 5", clients)...)
+	})
 }

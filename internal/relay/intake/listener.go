@@ -12,6 +12,7 @@ import (
 
 	"github.com/valyala/fasthttp"
 
+	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/visitor"
 )
 
@@ -21,6 +22,9 @@ const (
 	staleAfter     = time.Second
 	maxWait        = 3 * time.Second
 	roomPause      = 2 * time.Millisecond
+	// The listener gives way after acceptedAtOnce connections. So the excess waits in the kernel, where it costs
+	// nothing and its age is known, and not among the goroutines, where it would delay the hand-ins under way.
+	acceptedAtOnce = 16
 	// evictionSample is how many connections are compared to choose one to close.
 	evictionSample = 32
 	acceptBackoff  = 50 * time.Millisecond
@@ -35,9 +39,11 @@ type listener struct {
 	limit   int
 	proxies visitor.Proxies
 	evicted func()
+	giveWay func()
 	porch   *porch // may be nil
 	start   time.Time
 	serving sync.WaitGroup
+	queued  atomic.Int32 // accepted from a queue since the listener last gave way
 
 	mu       sync.Mutex
 	open     []*conn
@@ -64,10 +70,17 @@ type conn struct {
 }
 
 func newListener(ln net.Listener, limit int, trusted visitor.Proxies, evicted func()) *listener {
-	return &listener{Listener: lean(ln), limit: limit, proxies: trusted, evicted: evicted, start: time.Now(), bySource: make(map[source]int)}
+	return &listener{
+		Listener: lean(ln), limit: limit, proxies: trusted, evicted: evicted, giveWay: clock.GiveWay,
+		start: time.Now(), bySource: make(map[source]int),
+	}
 }
 
 func (l *listener) Accept() (net.Conn, error) {
+	if l.queued.Load() >= acceptedAtOnce {
+		l.queued.Store(0)
+		l.giveWay()
+	}
 	for {
 		socket, err := l.next()
 		if errors.Is(err, net.ErrClosed) {
@@ -81,9 +94,13 @@ func (l *listener) Accept() (net.Conn, error) {
 			c.peer = visitor.Plain(addr.AddrPort().Addr())
 		}
 		if l.awaitRoom(c) {
+			if hasQueued(socket) {
+				l.queued.Add(1)
+			}
 			l.serving.Add(1)
 			return c, nil
 		}
+		l.porch.lastLook(c)
 		_ = socket.Close()
 		l.evicted()
 	}

@@ -67,48 +67,87 @@ func (p *porch) isOpen() bool {
 
 // turnsAway reports whether a connection that begins with these bytes is done with.
 func (p *porch) turnsAway(peer netip.Addr, request []byte, isLate func() bool) (away bool) {
-	f, header := p.front, &p.header
-	p.source.Reset(request)
-	p.reader.Reset(&p.source)
-	if header.Read(p.reader) != nil {
-		return false
-	}
-	body, isProxy := request[len(request)-p.reader.Buffered():], f.proxies.Trust(peer)
-	// A connection that a proxy keeps alive is for many clients.
-	if !fitsThePorch(header) || header.ContentLength() != len(body) || isProxy && !header.ConnectionClose() {
-		return false
-	}
-	if isProxy {
-		peer = f.proxies.Client(peer, header.PeekAll("X-Forwarded-For"))
-	}
-	x := newExchange(peer, nil, nil)
-	defer x.release()
-	x.body = append(x.body, body...)
-	f.guard(func() { away = p.sheds(x, isLate) })
+	p.withHandIn(peer, request, func(x *exchange) {
+		// A connection that a proxy keeps alive is for many clients.
+		isShared := p.front.proxies.Trust(peer) && !p.header.ConnectionClose()
+		away = !isShared && p.sheds(x, isLate)
+	})
 	if away {
 		p.noteExcess()
 	}
 	return away
 }
 
+// withHandIn visits the request, if that is one whole small hand-in. It needs p.peeking.
+func (p *porch) withHandIn(peer netip.Addr, request []byte, visit func(*exchange)) {
+	f, header := p.front, &p.header
+	p.source.Reset(request)
+	p.reader.Reset(&p.source)
+	if header.Read(p.reader) != nil {
+		return
+	}
+	body := request[len(request)-p.reader.Buffered():]
+	if !fitsThePorch(header) || header.ContentLength() != len(body) {
+		return
+	}
+	if f.proxies.Trust(peer) {
+		peer = f.proxies.Client(peer, header.PeekAll("X-Forwarded-For"))
+	}
+	x := newExchange(peer, nil, nil)
+	defer x.release()
+	x.body = append(x.body, body...)
+	f.guard(func() { visit(x) })
+}
+
+// sheds lets in a conflict always, and public heads if the relay has time for them.
 func (p *porch) sheds(x *exchange, isLate func() bool) bool {
 	d := p.front.desk
-	hasRoom := d.backend.Takes(x.client)
-	if hasRoom && !d.checks.isCrowded() && !isLate() {
+	late, crowded := isLate(), d.checks.isCrowded()
+	if !late && !crowded && d.backend.Takes(x.client) {
 		return false
 	}
-	logs := d.backend.Logs()
-	x.split()
-	d.lookUp(x, logs)
-	unread := x.unread()
-	if len(unread) == 0 || slices.ContainsFunc(unread, func(it *item) bool { return d.claimsConflict(logs, it) }) {
+	unread := d.skim(x)
+	unknown := 0
+	for _, it := range unread {
+		if !d.backend.MayRecall(it.raw) {
+			unknown++
+		}
+	}
+	// Public heads need neither the road nor a check. Only a short hand-in is looked up without one.
+	mayBeServed := unknown == 0 || !crowded && x.isMostlyPublic(unknown)
+	if !late && (len(unread) == 0 || mayBeServed && len(x.items) <= turnHeads) {
 		return false
 	}
-	// Heads in the almanac need neither the road nor a check.
-	if len(x.items) <= turnHeads && !slices.ContainsFunc(unread, func(it *item) bool { return !d.backend.MayRecall(it.raw) }) && !isLate() {
+	if logs := d.backend.Logs(); slices.ContainsFunc(unread, func(it *item) bool { return d.claimsConflict(logs, it) }) {
 		return false
 	}
 	d.metrics.shed.Add(float64(len(unread)))
-	d.readLater(x, unread, hasRoom)
+	d.readLater(x, unread, false)
 	return true
+}
+
+// lastLook reads what has come on a connection for which there is no room, so that a fork in it still counts. A nil porch reads nothing.
+func (p *porch) lastLook(c *conn) {
+	if p == nil || p.front.desk == nil {
+		return
+	}
+	p.peeking.Lock()
+	defer p.peeking.Unlock()
+	_ = c.SetReadDeadline(time.Now().Add(roomPause))
+	n, _ := c.Read(p.peeked[:]) // Too little is no hand-in.
+	p.withHandIn(c.peer, p.peeked[:n], func(x *exchange) {
+		d := p.front.desk
+		unread := d.skim(x)
+		for _, it := range unread {
+			d.claimsConflict(d.backend.Logs(), it)
+		}
+		d.readLater(x, unread, false)
+	})
+}
+
+// skim splits a hand-in, and returns the heads that are not settled.
+func (d *desk) skim(x *exchange) []*item {
+	x.split()
+	d.lookUp(x, d.backend.Logs())
+	return x.unread()
 }

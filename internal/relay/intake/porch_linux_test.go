@@ -152,3 +152,49 @@ func FuzzPorch(f *testing.F) {
 		p.turnsAway(client(1), request[:min(len(request), smallMessage)], never)
 	})
 }
+
+func TestAFullRoadKeepsNoHandInOfMostlyPublicHeadsOut(t *testing.T) {
+	r := startRelay(t)
+	r.settle(note(1), note(2))
+	r.setPollen(note(5))
+	r.full.Store(true)
+	body := slices.Concat(note(1), note(2), note(3))
+	if newFront(t.Context(), Config{Backend: r.fakeBackend}).porch.turnsAway(client(1), requestOf(api.PollinatePath, "", body), never) {
+		t.Error("the porch turned it away")
+	}
+	got := r.post(api.PollinatePath+"?pollen=1", body).want(t, 503, api.Durable, api.Durable, api.Retry)
+	if got.Heads[0].Proof == nil || len(got.Pollen) != 1 || got.header.Get("Retry-After") != "60" {
+		t.Errorf("got %s with the header %v", got.body, got.header)
+	}
+}
+
+func TestALateHandInGetsOnlyALookAtTheMirror(t *testing.T) {
+	backend, always := newFakeBackend(), func() bool { return true }
+	backend.settle(note(1))
+	backend.recalls.Store(true)
+	p := newFront(t.Context(), Config{Backend: backend}).porch
+	for name, c := range map[string]struct {
+		body []byte
+		away bool
+	}{
+		"a settled head":        {note(1), true},
+		"a head in the almanac": {note(2), true},
+		"a conflict":            {slices.Concat(note(1), noteLog.Fork("victim", 100).Sign(200).Note), false},
+	} {
+		if away := p.turnsAway(client(1), requestOf(api.PollinatePath, "", c.body), always); away != c.away {
+			t.Errorf("%s is turned away: %v", name, away)
+		}
+	}
+}
+
+func TestAQueueOfConnectionsWaitsUntilTheAcceptedOnesHaveHadTheCore(t *testing.T) {
+	const queued = 10 * acceptedAtOnce
+	ln, gaveWay := newListener(&lateClients{pipes{from: client}, nil}, usual.connections, nil, nil), 0
+	ln.giveWay = func() { gaveWay++ }
+	for range queued + 1 {
+		must.Get(ln.Accept())
+	}
+	if gaveWay != queued/acceptedAtOnce {
+		t.Errorf("the listener gave way %d times in %d connections", gaveWay, queued)
+	}
+}

@@ -62,6 +62,8 @@ type job struct {
 	bytes int
 	run   func()
 	done  *sync.WaitGroup // may be nil
+	// prepare, if set, comes before run. It mostly waits, so it does not count as work.
+	prepare func()
 	// mayRun, if set, parks the job until unpark finds it true. It keeps its room meanwhile.
 	mayRun func() bool
 	// first is set if its source had no job waiting, and somebody waits for this one.
@@ -228,6 +230,9 @@ func (q *queue) work(ctx context.Context, parts int, guard func(run func())) {
 			}
 			pacer = clock.Pacer{}
 			continue
+		}
+		if j.prepare != nil {
+			guard(j.prepare)
 		}
 		pacer.Pace()
 		start := time.Now()

@@ -114,8 +114,9 @@ func TestAHandInThatFindsNoMemoryIsStillMixed(t *testing.T) {
 		}
 		x := routed(f, 0, api.PollinatePath, bytes.Repeat(note(1), api.MaxHeads))
 		time.Sleep(time.Minute)
-		if calls, _ := backend.takeCalls(); x.status != http.StatusServiceUnavailable || len(calls) != api.MaxHeads {
-			t.Errorf("the hand-in got %d, and %d of its heads reached the mix", x.status, len(calls))
+		calls, _ := backend.takeCalls()
+		if mixed := strings.Count(strings.Join(calls, "\n"), " 1"); x.status != http.StatusServiceUnavailable || mixed != api.MaxHeads {
+			t.Errorf("the hand-in got %d, and %d of its heads reached the mix", x.status, mixed)
 		}
 	})
 }

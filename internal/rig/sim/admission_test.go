@@ -52,7 +52,7 @@ func TestOneAddressThatFloodsBetweenRoundsKeepsNobodyOut(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		o := newSlowDoor(t)
 		flooder := o.NewClient()
-		for range 3072 / api.MaxHeads {
+		for range 6144 / api.MaxHeads {
 			heads := o.oldHeads(o.log, o.size, 131, api.MaxHeads)
 			o.size += 131 * api.MaxHeads
 			o.handing.Go(func() { o.HandInAll(o.honest[0], flooder, heads...) })

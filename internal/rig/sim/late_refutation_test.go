@@ -19,6 +19,8 @@ func TestAForkThatTheMirrorRefutesAfterItsRetryPassesTheBacklog(t *testing.T) {
 		for range 16 {
 			handInOld(64)
 		}
+		time.Sleep(15 * time.Second) // The relay learns its road's pace.
+		o.Within(time.Minute, "the relay has three minutes of heads", func() bool { return handInOld(64) == api.Retry })
 		retries := 0
 		o.Within(time.Minute, "spare heads queue", func() bool {
 			if handInOld(8) == api.Retry {
@@ -27,7 +29,6 @@ func TestAForkThatTheMirrorRefutesAfterItsRetryPassesTheBacklog(t *testing.T) {
 			return retries == 8
 		})
 		fork := o.Open(o.log.Fork("young", firstSize).Sign(firstSize + 1).Note)
-		o.Within(time.Minute, "a client takes the next acknowledgements", func() bool { return handInOld(16) == api.Durable })
 		if got := o.HandInAll(relay, o.NewClient(), fork)[0]; got.Status != api.Retry {
 			t.Fatalf("the fork got %+v", got)
 		}
