@@ -87,6 +87,7 @@ func Open(config Config) (*Client, error) {
 	if config.Keeper == "" && (config.Logs == nil || config.Auditors == nil || len(config.Relays.URLs) == 0) {
 		return nil, errors.New("a client needs a keeper's key, or else logs, a quorum of auditors and at least one relay")
 	}
+	config.Relays.rests = &rests{until: map[string]time.Time{}}
 	c := &Client{config: config, seed: rand.Uint64()}
 	var err error
 	if c.state, err = config.restore(storedState{}); err != nil {

@@ -65,6 +65,9 @@ func (r Relays) request(ctx context.Context, node, path string, body []byte) (st
 		return 0, nil, fmt.Errorf("no answer: %w", err)
 	}
 	defer resp.Body.Close()
+	if strings.HasPrefix(path, api.PollinatePath) {
+		r.rests.note(node, resp)
+	}
 	stall.Reset(timeout) // The request may have used most of the first.
 	var answer bytes.Buffer
 	for rest := io.LimitReader(resp.Body, maxAnswer); ; stall.Reset(timeout) {
@@ -78,6 +81,9 @@ func (r Relays) request(ctx context.Context, node, path string, body []byte) (st
 
 // post makes one hand-in.
 func (r Relays) post(ctx context.Context, relay string, body []byte, query string) (*api.Answer, error) {
+	if err := r.rests.await(ctx, relay, cmp.Or(r.Timeout, DefaultTimeout)); err != nil {
+		return nil, err
+	}
 	status, data, err := r.request(ctx, relay, api.PollinatePath+query, body)
 	if err != nil {
 		return nil, err

@@ -31,6 +31,8 @@ type Relays struct {
 	HTTP    *http.Client  // nil means http.DefaultClient; redirects and cookies are always off
 	Timeout time.Duration // for one request, or each part of a long request or answer; zero means DefaultTimeout
 	Header  http.Header   // added to every request
+
+	rests *rests // a Client's
 }
 
 // Result is the last word of the relays on one head.

@@ -4,7 +4,7 @@
 import { keeperKey, openDirectory, queryForNewer, supersedes } from "./directory.js";
 import { openFile } from "./files.js";
 import { viewOf } from "./networks.js";
-import { Round, isSideOf, keysOf, orNull, rotated, saysTheSame, textOf, treeName } from "./round.js";
+import { Round, isSideOf, keysOf, orNull, rotated, saysTheSame, sleep, textOf, treeName } from "./round.js";
 import { Store, inTurn } from "./storage.js";
 import { asHeld, joined, openToHold } from "./unchecked.js";
 import { Logs, consistent, cosigned, hasTree, verifyEvidence } from "./verify.js";
@@ -17,6 +17,8 @@ const RELAYS_PER_ROUND = 8, MAX_ANSWER = 8 << 20, MAX_VALUES = 1 << 17;
 const PROGRESS = 8 << 10, MAX_TIMEOUTS = 12;
 // Buffers hide how far a request has come, so a long one gets its timeouts in advance, for as long as a relay reads.
 const MAX_SEND_TIMEOUTS = 3;
+// A Retry-After counts for at most so many seconds, so that a fork's victim is soon back.
+const LONGEST_REST = 120;
 
 // Parsed, a value of three bytes can take a hundred.
 function valuesIn(json) {
@@ -120,6 +122,7 @@ export class Client {
   #store;
   #last; // the state after the last change, as JSON
   #unsaved = false;
+  #rests = new Map(); // until when each busy relay has asked the client to stay away
   #verified; // the stored directory that was last opened, since every step of a round needs it
 
   /**
@@ -371,7 +374,21 @@ export class Client {
   }
 
   // A redirect could lead to the log, and a cookie or a cached ETag is a tag.
+  // Up to half as much again is added at random, so that clients neither come back together nor at a time that marks them.
+  #noteRest(relay, { status, headers }) {
+    const seconds = [429, 503].includes(status) && headers.get("Retry-After");
+    if (/^\d+$/.test(seconds)) this.#rests.set(relay, performance.now() + Math.min(Number(seconds), LONGEST_REST) * (1000 + 500 * Math.random()));
+  }
+
+  async #awaitRest(relay) {
+    const left = (this.#rests.get(relay) ?? 0) - performance.now();
+    if (left > this.#options.timeout) throw new Error("the relay is busy");
+    if (left > 0) await sleep(left);
+  }
+
   async #request(node, path, body) {
+    const isHandIn = path.startsWith("/v1/pollinate");
+    if (isHandIn) await this.#awaitRest(node);
     const { timeout } = this.#options, abort = new AbortController(), end = performance.now() + MAX_TIMEOUTS * timeout;
     const giveUp = () => abort.abort(new DOMException("the node took too long", "TimeoutError"));
     const sending = timeout * Math.min(Math.floor((body?.length ?? 0) / PROGRESS), MAX_SEND_TIMEOUTS);
@@ -385,6 +402,7 @@ export class Client {
         method: body ? "POST" : "GET", body, signal: abort.signal,
         redirect: "error", credentials: "omit", cache: "no-store", referrerPolicy: "no-referrer",
       });
+      if (isHandIn) this.#noteRest(node, response);
       startAnew(); // The request may have used most of the first timeout.
       const reader = response.body?.pipeThrough(new TextDecoderStream()).getReader();
       let text = "";
