@@ -6,7 +6,6 @@ import (
 	"io"
 	"net/http"
 	"net/netip"
-	"slices"
 	"sync"
 	"time"
 
@@ -91,11 +90,6 @@ func (x *exchange) unread() (items []*item) {
 		}
 	}
 	return items
-}
-
-// lacksCopies reports whether a valid head got "retry".
-func (x *exchange) lacksCopies() bool {
-	return slices.ContainsFunc(x.items, func(it item) bool { return !it.head.IsZero() && it.result.Status == api.Retry })
 }
 
 // isMostlyPublic reports whether a hand-in is worth a whole answer, though so many of its heads get "retry".

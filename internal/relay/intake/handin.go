@@ -36,14 +36,13 @@ type desk struct {
 	checks, late *queue
 	// collects has the tickets, so that they take no room from hand-ins.
 	collects *queue
-	window   *window
 
 	pollen, fullPollen atomic.Pointer[snapshot]
 }
 
 func newDesk(backend Backend, l limits, m *metrics) *desk {
 	return &desk{
-		backend: backend, metrics: m, flood: newFloodMeter(), window: newWindow(),
+		backend: backend, metrics: m, flood: newFloodMeter(),
 		checks: newQueue(l.queue, l.sources), late: newQueue(l.unread, math.MaxInt), collects: newQueue(l.queue, l.sources),
 	}
 }
@@ -66,13 +65,7 @@ func (d *desk) decide(ctx context.Context, x *exchange, pollen *Pollen) (ticket 
 	recalled, hasRoom := d.recall(x), false
 	if unread := x.unread(); len(unread) > 0 {
 		hasRoom = d.backend.Takes(x.client)
-		began, entered := time.Now(), hasRoom && d.window.enter(x.from)
-		checked := began
-		if entered {
-			defer func() { d.window.leave(x.from, passage{checked.Sub(began), time.Since(checked), x.lacksCopies()}) }()
-		}
-		d.check(x, logs, unread, entered)
-		checked = time.Now()
+		d.check(x, logs, unread, hasRoom)
 		d.backend.Backlog(d.checks.backlog() * turnHeads / 2 / turnBytes)
 	}
 	if unread := x.unread(); len(unread) > 0 {
@@ -183,7 +176,7 @@ func (x *exchange) cutTails(recalled []almanac.Query) []almanac.Query {
 	return recalled
 }
 
-// check verifies as many items as the queue has room for. Without room on the road and in the window, those are the conflicts alone.
+// check verifies as many items as the queue has room for. Without room on the road, those are the conflicts alone.
 func (d *desk) check(x *exchange, logs *head.Logs, items []*item, hasRoom bool) {
 	if d.flood.flooding(x.from, x.suspect) {
 		return

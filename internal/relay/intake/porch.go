@@ -102,7 +102,7 @@ func (p *porch) withHandIn(peer netip.Addr, request []byte, visit func(*exchange
 // sheds lets in a conflict always, and public heads if the relay has time for them.
 func (p *porch) sheds(x *exchange, isLate func() bool) bool {
 	d := p.front.desk
-	late, crowded := isLate(), d.checks.isCrowded() || d.window.isFull()
+	late, crowded := isLate(), d.checks.isCrowded()
 	if !late && !crowded && d.backend.Takes(x.client) {
 		return false
 	}
