@@ -37,9 +37,9 @@ type overloadCase struct {
 }
 
 var cases = map[string]overloadCase{
-	"burst-2": burst(2, nil), "burst-5": burst(5, nil), "burst-10": burst(10, nil),
+	"burst-2": burst(2, nil), "burst-4": burst(4, nil), "burst-5": burst(5, nil), "burst-10": burst(10, nil),
 	"kill-2": burst(2, killTwo), "kill-5": burst(5, killTwo), "kill-10": burst(10, killTwo),
-	"one-relay": {story{before: 0.5, during: 10, after: 2. / 3, length: time.Minute, patience: 2 * time.Minute, oneRelay: true}, judgeOneRelay},
+	"one-relay-2": oneRelay(2), "one-relay-4": oneRelay(4), "one-relay": oneRelay(10),
 	"outage":    {story{before: 0.5, during: 0.5, after: 0.5, length: 5 * time.Minute, patience: 10 * time.Minute, fault: killAuditors}, judgeOutage},
 	"partition": {story{before: 0.5, during: 0.5, after: 0.5, length: 2 * time.Minute, patience: 3 * time.Minute, fault: partition}, judgeHeal},
 	"power-cut": {story{before: 0.5, during: 0.5, after: 0.5, length: 5 * time.Second, patience: 3 * time.Minute, fault: cutPower}, judgeHeal},
@@ -48,6 +48,10 @@ var cases = map[string]overloadCase{
 
 func burst(times float64, fault func(options) scenario.Fault) overloadCase {
 	return overloadCase{story{before: 0.5, during: times, after: 2. / 3, length: 2 * time.Minute, patience: 2 * time.Minute, fault: fault}, judgeBurst}
+}
+
+func oneRelay(times float64) overloadCase {
+	return overloadCase{story{before: 0.5, during: times, after: 2. / 3, length: time.Minute, patience: 2 * time.Minute, oneRelay: true}, judgeOneRelay}
 }
 
 // A fault's At counts from the start of the hard time, and it lasts to the end of that.
@@ -143,7 +147,7 @@ func judgeForksOfABurst(v *verdict) {
 func judgeOneRelay(v *verdict) {
 	during := v.between(calm, v.end)
 	acks, told := during.acknowledged/v.capacity.handIns, during.toldAtOnce/(during.offered-during.acknowledged)
-	v.want(acks >= 0.8, "acknowledged %.2f", acks)
+	v.want(acks >= 0.9, "acknowledged %.2f", acks)
 	v.want(told >= 0.99, "%.1f%% of the rest told in 1 s", 100*told)
 	judgeForksOfABurst(v)
 }
