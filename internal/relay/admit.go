@@ -49,6 +49,7 @@ func (r *Relay) admit(ctx context.Context, in intake.HandIn) (results []api.Resu
 		var next course
 		var toPollen link
 		if results[i], next, toPollen = r.answer(h, in.Pollen); next.up {
+			next.urgent = next.urgent || queries[i].Refutes(h.Tree())
 			climbers = append(climbers, climber{index: i, head: queries[i].BoundCopy(r.Logs(), h), course: next})
 		}
 		if key := entry.HeadKey(h).Short(); !next.seal && !next.refuse && !r.heartbeat.HasSpareCopies(key) {

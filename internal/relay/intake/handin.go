@@ -129,6 +129,8 @@ func (d *desk) recall(x *exchange) []almanac.Query {
 	for i, q := range queries {
 		if q.Entry != nil {
 			x.items[i].head = q.Head
+		} else if _, tree, ok := entry.Claim(q.Raw); ok {
+			x.items[i].conflicts = q.Refutes(tree)
 		}
 	}
 	return queries
@@ -224,7 +226,7 @@ func (d *desk) check(x *exchange, logs *head.Logs, items []*item, hasRoom bool) 
 	x.suspect = x.suspect || blamed.Load()
 }
 
-// claimsConflict reports whether an item, if it proves valid, conflicts with the mirror.
+// claimsConflict reports whether an item, if it proves valid, conflicts with the mirror or with a page that was read for it.
 func (d *desk) claimsConflict(logs *head.Logs, it *item) bool {
 	var log head.LogID
 	var tree head.Tree
@@ -234,7 +236,7 @@ func (d *desk) claimsConflict(logs *head.Logs, it *item) bool {
 	} else {
 		log, tree, ok = d.claimOfSTH(it.raw)
 	}
-	it.conflicts = ok && d.backend.Conflicts(log, tree)
+	it.conflicts = it.conflicts || ok && d.backend.Conflicts(log, tree)
 	return it.conflicts
 }
 

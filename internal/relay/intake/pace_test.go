@@ -6,10 +6,13 @@ import (
 	"testing"
 	"time"
 
+	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/bubble"
 	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/machine/visitor"
+	"keelstone.example/treepollen/internal/shared/almanac"
 	"keelstone.example/treepollen/internal/shared/api"
+	"keelstone.example/treepollen/internal/shared/entry"
 )
 
 func TestAtTenTimesAnyPaceClientsAreServedSoonOrTurnedAwayAtOnce(t *testing.T) {
@@ -48,5 +51,27 @@ func TestAFullRoadCostsNoCheckButOfAConflict(t *testing.T) {
 	must.Do(r.stop())
 	if r.wantCalls(t, "Admit 1 0 200"); r.verified() != 1 {
 		t.Errorf("%d heads were checked", r.verified())
+	}
+}
+
+// A pagedBackend has an almanac with noteLog's true tree at every size, and none of its heads.
+type pagedBackend struct{ *fakeBackend }
+
+func (pagedBackend) Conflicts(head.LogID, head.Tree) bool { return false }
+
+func (pagedBackend) Recall(queries []almanac.Query) {
+	for i := range queries {
+		if _, tree, ok := entry.Claim(queries[i].Raw); ok {
+			queries[i].Add(&almanac.Entry{Tree: noteLog.Tree(tree.N)}, almanac.Digest{})
+		}
+	}
+}
+
+func TestAFullRoadTakesAHeadThatTheAlmanacRefutes(t *testing.T) {
+	backend := pagedBackend{newFakeBackend()}
+	backend.full.Store(true)
+	d := startDesk(t, backend)
+	if honest, fork := d.statusOf(client(1), note(200)), d.statusOf(client(2), noteLog.Fork("victim", 100).Sign(200).Note); honest != 503 || fork != 200 {
+		t.Errorf("an honest head got %d, and its rival %d", honest, fork)
 	}
 }

@@ -1,9 +1,13 @@
 package sim_test
 
 import (
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/rig/simlog"
 	"keelstone.example/treepollen/internal/shared/api"
 )
 
@@ -63,6 +67,25 @@ func TestOneAddressThatFloodsBetweenRoundsKeepsNobodyOut(t *testing.T) {
 		}
 		if got := o.HandIn(o.honest[0], flooder, o.oldHeads(o.log, o.size, 131, 1)[0]); got.Status != api.Retry {
 			t.Errorf("the flooder got %+v", got)
+		}
+	})
+}
+
+func TestAForkThatTheAlmanacRefutesNeedsNoRoomOnTheRoad(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w, log, heads := pagedWorld(t, 5, simlog.Tiles)
+		for _, name := range w.auditors {
+			w.Crash(name)
+		}
+		relay, flooder := w.relays[0], w.NewClient()
+		flood := slices.Repeat([]head.Head{w.Open(log.Sign(1_000_001, strings.Repeat("x", 20_000)).Note)}, api.MaxHeads)
+		unjudged := w.Open(oldFork(log, 2_000_001).Note)
+		w.Within(time.Minute, "the client has no room left", func() bool {
+			w.HandInAll(relay, flooder, flood...)
+			return w.HandIn(relay, flooder, unjudged).Status == api.Retry
+		})
+		if got := w.HandIn(relay, flooder, w.Open(oldFork(log, heads[3].Size()).Note)); got.Status != api.Durable {
+			t.Errorf("the rival of a page's head got %+v", got)
 		}
 	})
 }

@@ -50,6 +50,11 @@ func (q *Query) Match(logs *head.Logs) bool {
 	return q.Entry != nil
 }
 
+// Refutes reports whether a page that was read has another root at a tree's size.
+func (q *Query) Refutes(tree head.Tree) bool {
+	return q.ofSize != nil && q.ofSize.Tree.N == tree.N && q.ofSize.Tree != tree
+}
+
 func (q *Query) is(logs *head.Logs, bound []byte) (same bool) {
 	if q.Head.IsZero() {
 		q.Head, same = logs.Reopen(q.Raw, vouched.For(bound))
