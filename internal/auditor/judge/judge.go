@@ -115,7 +115,7 @@ func New(env host.Env) *Judge {
 	j.doubted.seed = maphash.MakeSeed()
 	j.Homes = home.NewHolder(env)
 	j.Homes.Auditor.Kept, j.Homes.Auditor.GivenBack, j.Homes.Auditor.Unresolved = j.kept, j.proveAgain, j.countUnresolved
-	j.Ledger = ledger.New(env, ledger.Options{Judge: j, DownFor: j.Homes.DownFor})
+	j.Ledger = ledger.New(env, ledger.Options{Judge: j})
 	env.Store.ExpectMisses(kv.Key(kv.SpaceJudge))
 	j.scanOpen(nil, nil, func(key feed.Key, _ []byte) bool {
 		j.with(entry.LogOf(key), func(d *docket) { d.unresolved++ })

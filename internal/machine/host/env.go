@@ -30,6 +30,7 @@ type Env struct {
 	Net       peer.Network
 	Mux       *peer.Mux
 	Bans      *peer.Bans
+	Peers     *peer.Table
 	// Pages has a relay's part of the almanac. Nil keeps that in Store.
 	Pages blobs.Store
 	// OldKey is the key that Key has replaced, if the node still has it. It opens what was sealed under that.

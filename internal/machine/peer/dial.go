@@ -184,10 +184,14 @@ func (t *TLS) readReplies(r *route) error {
 				return nil // This node has asked for it.
 			}
 			return t.charge(r.ctx, t.shareOf(r.lane), r.node, size)
-		}, r.moved)
+		}, func() {
+			t.Peers.Heard(r.node.Name)
+			r.moved()
+		})
 		if err != nil {
 			return err
 		}
+		t.Peers.Heard(r.node.Name)
 		if r.isProgress(f) {
 			r.moved()
 			continue

@@ -45,6 +45,9 @@ type TLSConfig struct {
 
 // TLS is the real Network: TLS 1.3 with both ends pinned to the directory's keys.
 type TLS struct {
+	// Peers is told of all that comes over the connections that this node has opened.
+	Peers Table
+
 	config                      TLSConfig
 	certificate, oldCertificate tls.Certificate
 

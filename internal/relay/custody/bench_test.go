@@ -151,10 +151,11 @@ func runRelay(ctx context.Context, d *directory.Directory, name, folder string, 
 		Mux: &peer.Mux{}, Bans: &peer.Bans{}, Log: quiet, Metrics: prometheus.NewRegistry(),
 	}
 	network := must.Get(peer.NewTLS(peer.TLSConfig{Self: name, Key: env.Key, Directory: env.Directory, Bans: env.Bans, Log: quiet}))
-	env.Net = network
+	env.Net, env.Peers = network, &network.Peers
 	c = New(env, Hooks{Adopt: func([]head.Head, bool) {}, Safe: safe})
 	var running sync.WaitGroup
 	running.Go(func() { c.Run(ctx) })
+	running.Go(func() { env.Peers.Run(ctx) })
 	running.Go(func() { _ = network.Serve(ctx, ln, env.Mux) })
 	return c, func() {
 		running.Wait()

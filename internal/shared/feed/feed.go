@@ -68,8 +68,6 @@ type Options struct {
 	Settles func(Key) bool
 	// Unverified, if set, names the listed keys of which a peer may have a better record.
 	Unverified func(Key) bool
-	// DownFor, at an auditor, says for how long its other calls to an auditor have been failing.
-	DownFor func(name string) time.Duration
 	// Version is told to auditors. By default it is the build's.
 	Version string
 }

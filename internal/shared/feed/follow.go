@@ -11,6 +11,7 @@ import (
 
 	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/must"
+	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/shared/directory"
 )
 
@@ -42,8 +43,8 @@ type link struct {
 	// unheard is its Page.Unheard, as of rolled.
 	unheard []string
 	rolled  time.Time
-	// asked, which is the poll's own, is when its last call began.
-	asked time.Time
+	// timedOut is set if its last poll failed for want of time.
+	timedOut bool
 	// woken ends the rest of a lane's poll. inTurn, which is the poll's own, means that its last rest was whole.
 	woken  [lanes]clock.Signal
 	inTurn bool
@@ -149,11 +150,8 @@ func (f *Feed) follow(ctx context.Context, name string, lane Lane, l *link) {
 		f.mu.Lock()
 		if l.Connected {
 			l.failing = clock.Now()
-			if time.Since(l.asked) > holdTime+2*minHold { // That was no restart, so one more round of pings is proof enough.
-				l.failing = l.failing.Add(-missingAfter * 2 / 3)
-			}
 		}
-		l.Connected, l.level, l.tried = false, false, true
+		l.Connected, l.level, l.tried, l.timedOut = false, false, true, !l.standIn && peer.IsTimeout(err)
 		f.mu.Unlock()
 		if l.standIn {
 			return
@@ -175,14 +173,18 @@ func (f *Feed) poll(ctx context.Context, name string, lane Lane, l *link) error 
 		if want.Roll = (want.Own || f.troubled()) && lane == Main && time.Since(rolled) >= rollEvery-time.Duration(f.rests())*holdTime; want.Roll {
 			rolled = time.Now()
 		}
-		l.asked = time.Now()
+		done := f.env.Peers.Ask(name)
 		page, fresh, err := f.pull(ctx, name, want)
+		if !l.standIn { // Nobody would ask a stand-in again.
+			done(err)
+		}
 		if err != nil {
 			return err
 		}
 		level := f.isLevel(name, page)
 		f.mu.Lock()
 		l.Health, l.ready, l.level, l.tried = Health{Connected: true, LastHeard: clock.Now()}, page.Standing.Ready, level, true
+		l.timedOut = false
 		l.outnumbered = page.Standing.Outnumbered || l.outnumbered && !l.ready // After a restart it cannot tell until it has caught up.
 		if len(page.Blocks) > 0 {
 			l.brought = l.LastHeard
@@ -239,7 +241,10 @@ func (f *Feed) awaitAnswer(ctx context.Context, name string) {
 	defer answered()
 	for pause := minRetry; clock.Sleep(ctx, pause); pause = min(2*pause, maxRetry) {
 		pings.Go(func() {
-			if _, err := call(ctx, f, name, Ping, false); err == nil {
+			done := f.env.Peers.Ask(name)
+			if _, err := call(ctx, f, name, Ping, false); err != nil {
+				done(err)
+			} else {
 				answered()
 			}
 		})

@@ -8,11 +8,10 @@ import (
 	"time"
 
 	"keelstone.example/treepollen/internal/machine/clock"
+	"keelstone.example/treepollen/internal/machine/peer"
 )
 
 const (
-	// missingAfter keeps a restart from setting the whole network touring.
-	missingAfter = 5 * time.Second
 	// reportLife is long enough for the next report to come by tour.
 	reportLife = 2 * lapTime
 	// A relay's route is believed for routeLife, and may pass maxRoute relays.
@@ -44,29 +43,17 @@ func (f *Feed) noteReport(b Block) (changed bool) {
 	return changed
 }
 
-// missing lists, in order, the auditors that this one cannot reach.
+// missing lists, in order, the auditors that are gone for this one. One that is slow or restarts sets nobody touring.
 func (f *Feed) missing() (signers []Signer) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for _, node := range f.env.Directory.Get().Auditors() {
-		if l := f.links[node.Name]; l != nil && f.isMissing(node.Name, l) {
+		if f.links[node.Name] != nil && f.env.Peers.State(node.Name) == peer.Gone {
 			signers = append(signers, SignerOf(node.Key))
 		}
 	}
 	slices.Sort(signers)
 	return signers
-}
-
-// isMissing heeds other calls too. They find a silent peer out in 3 s, where a poll takes 10.
-func (f *Feed) isMissing(name string, l *link) bool {
-	var down time.Duration
-	if f.options.DownFor != nil {
-		down = f.options.DownFor(name)
-	}
-	if l.Connected {
-		return down >= missingAfter/3 && clock.Now().Sub(l.LastHeard) >= missingAfter
-	}
-	return max(down, clock.Now().Sub(l.failing)) >= missingAfter
 }
 
 // troubled reports whether some auditor misses another, which may be dead or cut off.
@@ -129,6 +116,13 @@ func (f *Feed) carries(lane Lane) bool { return lane == Main || f.options.Audito
 
 // inTouch names the followed auditors that answer.
 func (f *Feed) inTouch() []string { return f.followed(func(l *link) bool { return l.Connected }) }
+
+// awaitsSlowAuditor reports whether a poll has run out of time at an auditor that still gives signs of life.
+func (f *Feed) awaitsSlowAuditor() bool {
+	return slices.ContainsFunc(f.followed(func(l *link) bool { return l.timedOut }), func(name string) bool {
+		return f.env.Peers.State(name) != peer.Gone
+	})
+}
 
 func (f *Feed) followed(wanted func(*link) bool) (auditors []string) {
 	f.mu.Lock()

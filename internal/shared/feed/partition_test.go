@@ -6,6 +6,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"keelstone.example/treepollen/internal/machine/peer"
 )
 
 var long = os.Getenv("TREEPOLLEN_LONG") != ""
@@ -65,13 +67,12 @@ func TestOtherCallsShowASilentAuditorMissingSooner(t *testing.T) {
 		n.boot()
 		f := n.feed(auditor(0))
 		n.connect([][]string{without(n.all(), auditor(0)), without(n.all(), auditor(1))})
-		time.Sleep(missingAfter)
+		done := f.env.Peers.Ask(auditor(1))
+		time.Sleep(peer.GoneAfter)
 		if len(f.missing()) > 0 {
 			t.Fatal("the poll has found it out already")
 		}
-		f.mu.Lock()
-		f.options.DownFor = func(name string) time.Duration { return map[string]time.Duration{auditor(1): 2 * time.Second}[name] }
-		f.mu.Unlock()
+		done(context.DeadlineExceeded)
 		if missing := f.missing(); len(missing) != 1 {
 			t.Errorf("%d auditors are missing", len(missing))
 		}

@@ -99,7 +99,7 @@ func TestAnAuthorBringsItsBlocksToRestingPollsInOneTrip(t *testing.T) {
 func TestASilentAuditorIsMissedAsSoonAsWithoutRests(t *testing.T) {
 	simulateResting(t, 2, func(n *testNet, _ *atomic.Int32) {
 		n.Net.Partition(func(from, to string) bool { return from == auditor(0) || to == auditor(0) })
-		n.await("troubled", 2*holdTime+missingAfter, n.auditors[:1], (*Feed).troubled)
+		n.await("troubled", 2*holdTime+peer.GoneAfter, n.auditors[:1], (*Feed).troubled)
 	})
 }
 

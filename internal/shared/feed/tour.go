@@ -45,7 +45,7 @@ func (f *Feed) tour(ctx context.Context) {
 		auditors := f.inTouch()
 		// An auditor that cannot take a directory cannot pass it on either.
 		outdated := len(f.followed(func(l *link) bool { return l.Connected && l.outdated > 1 })) > 0
-		whole := len(auditors) > 0 && !f.mayBeCut() && !outdated
+		whole := (len(auditors) > 0 || f.awaitsSlowAuditor()) && !f.mayBeCut() && !outdated
 		f.mu.Lock()
 		maps.DeleteFunc(f.contacts, func(_ string, c *contact) bool { return whole || clock.Now().Sub(c.useful) > contactLife })
 		if step%parentSteps == 0 {

@@ -106,7 +106,7 @@ func NewHolder(env host.Env) *Holder {
 	k := &Holder{
 		Auditor: noAuditor(), env: env, life: rand.Uint64() | 1, disk: disk{store: env.Store}, prepared: make(chan struct{}),
 		unstamped: peer.NewShares(unstampedRate, unstampedBurst), turns: peer.NewShares(answerShare, answerBurst),
-		peers: peers{known: map[string]*acquaintance{}, stirred: clock.NewSignal()}, refused: map[string]int{}, mending: make(chan struct{}, 1),
+		peers: peers{table: env.Peers, known: map[string]*acquaintance{}, stirred: clock.NewSignal()}, refused: map[string]int{}, mending: make(chan struct{}, 1),
 	}
 	for shard := range k.filling {
 		k.filling[shard] = make(chan struct{}, 1)

@@ -314,9 +314,11 @@ func (k *Holder) send(ctx context.Context, to string, p push, limit time.Duratio
 		}
 		p.Records = all[first:end]
 		call, cancel := k.limitCall(ctx, to, limit)
+		done := k.env.Peers.Ask(to)
 		short, err := keep.Call(call, k.env.Net, to, p)
 		if cancel(); err != nil {
 			if ctx.Err() == nil {
+				done(err)
 				k.peers.fail(to, !k.layout().isAuditor(to))
 			}
 			return shortfall{}, err

@@ -125,14 +125,14 @@ func (k *Holder) tendLinks(ctx context.Context) {
 	for ctx.Err() == nil {
 		changed, l := k.env.Directory.Changed(), k.layout()
 		isListed := func(name string) bool { _, listed := l.Node(name); return listed }
-		nowLost, nowReported := k.peers.lost(), k.peers.all(func(a *acquaintance) bool { return a.reported && a.downFor() >= lostAfter })
+		nowLost, nowReported := k.peers.lost(), k.peers.all(k.peers.isConfirmedLost)
 		if l.Directory != under || !slices.Equal(nowLost, lost) || !slices.Equal(nowReported, reported) {
 			// A lost auditor may have had heads in its outbox, and no longer says who has missed a push.
 			doubt := slices.ContainsFunc(nowLost, func(name string) bool { return l.isAuditor(name) && !slices.Contains(lost, name) })
 			under, lost, reported = l.Directory, nowLost, nowReported
 			k.appoint(l, lost, reported, doubt)
 		}
-		names := only(k.peers.all(func(a *acquaintance) bool { return a.reported || a.downFor() > 0 }), isListed)
+		names := only(k.peers.all(func(a *acquaintance) bool { return a.reported || a.failed }), isListed)
 		pause, lingers := time.Minute, k.peers.lingers()
 		if k.review(); len(names) > 0 || lingers || !k.isSure() {
 			pause = probePause
@@ -276,7 +276,9 @@ func (n *link) visit(ctx context.Context) error {
 	g := greeting{State: n.life ^ n.layout().edition.ID}
 	n.peers.with(n.name, func(a *acquaintance) { g.Lost = a.standsInFor })
 	call, cancel := peer.Patient(ctx, callLimit)
+	done := n.env.Peers.Ask(n.name)
 	w, err := greet.Call(call, n.env.Net, n.name, g)
+	done(err)
 	cancel()
 	l := n.layout()
 	if err != nil {

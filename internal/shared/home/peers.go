@@ -7,10 +7,11 @@ import (
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/clock"
+	"keelstone.example/treepollen/internal/machine/peer"
 )
 
 const (
-	// lostAfter is how long a holder may be down before it gets a stand-in.
+	// lostAfter is how long a holder may be silent before it gets a stand-in.
 	lostAfter = 15 * time.Second
 	// shunTime is how long a relay that has failed a push is asked last.
 	shunTime = 30 * time.Second
@@ -22,9 +23,11 @@ const (
 
 // peers is what this node has seen of the others.
 type peers struct {
+	table *peer.Table
+
 	mu    sync.Mutex
 	known map[string]*acquaintance
-	// upsets counts the auditors that went down or were seen to have started.
+	// upsets counts the auditors that were found gone or were seen to have started.
 	upsets uint64
 	// doubts counts the events after which any holder may have what this node lacks.
 	doubts uint64
@@ -35,7 +38,10 @@ type peers struct {
 }
 
 type acquaintance struct {
-	downSince, shunnedUntil, greetedAt time.Time
+	name                    string
+	shunnedUntil, greetedAt time.Time
+	// failed has it greeted until it answers, and mourned is set once that has counted as an upset.
+	failed, mourned bool
 	// reported is set if another node has lost it, until it answers here.
 	reported bool
 	// owed counts the pushes that it has missed.
@@ -56,7 +62,7 @@ func (p *peers) with(name string, use func(a *acquaintance)) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.known[name] == nil {
-		p.known[name] = &acquaintance{called: clock.NewSignal()}
+		p.known[name] = &acquaintance{name: name, called: clock.NewSignal()}
 	}
 	use(p.known[name])
 }
@@ -71,13 +77,6 @@ func (p *peers) all(match func(a *acquaintance) bool) (names []string) {
 	}
 	slices.Sort(names)
 	return names
-}
-
-func (a *acquaintance) downFor() time.Duration {
-	if a.downSince.IsZero() {
-		return 0
-	}
-	return time.Since(a.downSince) + 1
 }
 
 func (p *peers) standIn() {
@@ -99,19 +98,26 @@ func (p *peers) lingers() bool {
 
 // lost leaves out those that still greet this node: they are only slow, and have their disks.
 func (p *peers) lost() []string {
-	return p.all(func(a *acquaintance) bool { return a.downFor() >= lostAfter && time.Since(a.greetedAt) >= lostAfter })
+	return p.all(func(a *acquaintance) bool {
+		return a.failed && (p.table.Silence(a.name) >= lostAfter || p.isConfirmedLost(a)) && time.Since(a.greetedAt) >= lostAfter
+	})
+}
+
+// isConfirmedLost reports whether another node has lost a peer that is gone for this one too.
+func (p *peers) isConfirmedLost(a *acquaintance) bool {
+	return a.reported && a.failed && p.table.State(a.name) == peer.Gone
 }
 
 func (p *peers) isPrompt(name string) (prompt bool) {
 	p.with(name, func(a *acquaintance) {
-		prompt = a.downSince.IsZero() && (a.shunnedUntil.IsZero() || time.Now().After(a.shunnedUntil))
+		prompt = p.table.State(name) == peer.Well && (a.shunnedUntil.IsZero() || time.Now().After(a.shunnedUntil))
 	})
 	return prompt
 }
 
 func (p *peers) isSure(name string) (sure bool) {
 	p.with(name, func(a *acquaintance) {
-		sure = a.downSince.IsZero() && a.last.Unsure == 0 && time.Since(a.answered) < 2*lostAfter
+		sure = !a.failed && a.last.Unsure == 0 && time.Since(a.answered) < 2*lostAfter
 	})
 	return sure
 }
@@ -128,19 +134,21 @@ func (p *peers) report(name string) {
 	})
 }
 
+// fail has the peer greeted, which shows whether it is slow or gone.
 func (p *peers) fail(name string, isRelay bool) {
+	p.table.Late(name)
 	p.with(name, func(a *acquaintance) {
-		if a.downSince.IsZero() {
-			a.downSince = time.Now()
+		if !a.failed {
+			a.failed = true
 			a.called.Raise()
-			if p.stirred.Raise(); isRelay {
+			p.stirred.Raise()
+			if isRelay {
 				a.shunnedUntil = time.Now().Add(shunTime)
-			} else {
-				p.upsets++
 			}
 		}
-		if a.reported && a.downFor() < lostAfter {
-			a.downSince = time.Now().Add(-lostAfter)
+		if !isRelay && !a.mourned && p.table.State(name) == peer.Gone {
+			a.mourned = true
+			p.upsets++
 		}
 	})
 }
@@ -152,10 +160,11 @@ func (p *peers) hear(name string, isAuditor bool, w welcome) {
 				p.doubts++
 			}
 		}
-		if !a.downSince.IsZero() || a.reported {
+		if a.failed || a.reported {
 			p.stirred.Raise()
 		}
-		a.downSince, a.reported, a.before, a.last, a.answered = time.Time{}, false, a.last, w, time.Now()
+		a.failed, a.mourned, a.reported = false, false, false
+		a.before, a.last, a.answered = a.last, w, time.Now()
 	})
 }
 
@@ -167,13 +176,10 @@ func (k *Holder) Upsets() uint64 {
 }
 
 // Up reports whether the last call to a node worked, or there was none.
-func (k *Holder) Up(name string) bool { return k.DownFor(name) == 0 }
+func (k *Holder) Up(name string) bool { return k.env.Peers.State(name) == peer.Well }
 
-// DownFor is how long calls to a node have been failing, or zero.
-func (k *Holder) DownFor(name string) (down time.Duration) {
-	k.peers.with(name, func(a *acquaintance) { down = a.downFor() })
-	return down
-}
+// DownFor is for how long a node that fails its calls has been silent, or zero.
+func (k *Holder) DownFor(name string) time.Duration { return k.env.Peers.Silence(name) }
 
 // Failed notes that a call to an auditor did not work. It is passed by until it answers again.
 func (k *Holder) Failed(name string) { k.peers.fail(name, false) }

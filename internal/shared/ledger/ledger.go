@@ -7,7 +7,6 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"time"
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/clock"
@@ -39,8 +38,6 @@ type Judge interface {
 // Options are a relay's if they are zero.
 type Options struct {
 	Judge Judge
-	// DownFor is for the feed.
-	DownFor func(name string) time.Duration
 }
 
 // Ledger is one node's public heads, evidence and reports.
@@ -92,7 +89,6 @@ func New(env host.Env, options Options) *Ledger {
 	feeds := feed.Options{
 		Sink:    l.sinkFor(l.keep),
 		Version: env.Version,
-		DownFor: options.DownFor,
 		Vital:   []byte{entry.KindEvidence, entry.KindRate},
 		Settles: func(key feed.Key) bool { return key[0] == entry.KindHead },
 

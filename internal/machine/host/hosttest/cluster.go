@@ -118,8 +118,9 @@ func (c *Cluster) Start(name string, build func(host.Env) func(context.Context))
 	built := make(chan struct{})
 	defer close(built)
 	endpoint := c.Net.Join(name, after(built, env.Mux), env.Bans)
-	env.Net = endpoint
+	env.Net, env.Peers = endpoint, &endpoint.Peers
 	ctx, stop := context.WithCancel(context.Background())
+	c.stopped.Go(func() { endpoint.Peers.Run(ctx) })
 	c.mu.Lock()
 	c.running[name] = &process{env, endpoint, stop}
 	c.mu.Unlock()

@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"sync"
 	"time"
 
@@ -35,6 +36,9 @@ type Network struct {
 
 // Endpoint is one life of one node. It is that node's peer.Network.
 type Endpoint struct {
+	// Peers is told of all that comes back to this endpoint.
+	Peers peer.Table
+
 	network *Network
 	name    string
 	handler peer.Handler
@@ -151,7 +155,7 @@ func (e *Endpoint) call(ctx context.Context, to, method string, request []byte) 
 		}
 		return result.reply, result.err
 	case <-silence.C:
-		return nil, errors.New("peertest: no answer")
+		return nil, fmt.Errorf("peertest: no answer: %w", os.ErrDeadlineExceeded)
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
@@ -190,6 +194,9 @@ func (e *Endpoint) deliver(to, method string, request []byte) (result outcome, a
 	}
 	_, lost = n.reach(e.name, to)
 	e.work(method, result.reply)
+	if !lost {
+		e.Peers.Heard(to)
+	}
 	return result, !lost
 }
 

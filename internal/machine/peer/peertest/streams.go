@@ -48,7 +48,12 @@ func (e *Endpoint) Open(ctx context.Context, to, name string, accept peer.Accept
 	}
 	near, far := e.newSide(), target.newSide()
 	near.Carry = func(message []byte, arrive func()) { near.carry(far, name, message, arrive) }
-	far.Carry = func(message []byte, arrive func()) { far.carry(near, name, message, arrive) }
+	far.Carry = func(message []byte, arrive func()) {
+		far.carry(near, name, message, func() {
+			e.Peers.Heard(to)
+			arrive()
+		})
+	}
 	return peer.Pipe(near.PipeEnd, far.PipeEnd, target.handler, name, func(s *peer.Stream) (peer.Receive, error) {
 		if old, ok := e.streams.Swap([2]string{to, name}, s); ok {
 			old.(*peer.Stream).Close(nil)
