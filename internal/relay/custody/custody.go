@@ -146,8 +146,10 @@ func (o *owner) isShort() bool {
 func (c *Custody) Backlog(heads int) { c.owner.groups.backlog.Store(int64(heads)) }
 
 const (
-	// sealTimeout bounds the making of a parcel's copies.
+	// sealTimeout bounds the making of a parcel's copies, unless custodians usually take long.
 	sealTimeout = 1500 * time.Millisecond
+	// A hand-in then waits for less than its client does, and an epoch for less than a silent connection lasts.
+	longestSeal, longestReseal = 4 * time.Second, 9 * time.Second
 	// callTimeout bounds the calls for which no client waits.
 	callTimeout = 5 * time.Second
 	// maxParcels bounds how many parcels and shares one owner may have at one custodian.

@@ -170,7 +170,7 @@ func (o *owner) survey() (found []candidate) {
 
 // isWhole reports whether a parcel has all its copies, and its key all its shares, where they belong. It needs o.mu.
 func (o *owner) isWhole(d *directory.Directory, r *record) bool {
-	return o.hasCopies(d, r) && o.hasShares(d, r) && !o.isAstray(r, 0, 0)
+	return o.hasCopies(d, r) && o.hasShares(d, r) && !o.isAstray(r, 0, 0, o.isSteady)
 }
 
 // hasCopies needs o.mu.
@@ -183,14 +183,14 @@ func (o *owner) hasShares(d *directory.Directory, r *record) bool {
 	return r.key != nil && !o.isOutdated(d, r) && o.stands(&r.key.placed)
 }
 
-// stands reports whether enough of the relays that have confirmed something still answer. It needs o.mu.
+// stands reports whether enough of the relays that have confirmed something are not gone. It needs o.mu.
 func (o *owner) stands(p *placed) bool { return p.quorum.IsMetBy(o.liveHolders(p)) }
 
 // liveHolders needs o.mu.
 func (o *owner) liveHolders(p *placed) []string {
 	up := make([]string, 0, maxSlots)
 	for _, h := range p.holders {
-		if l := o.links[h.name]; l != nil && !l.isDown() {
+		if l := o.links[h.name]; l != nil && !l.gone {
 			up = append(up, h.name)
 		}
 	}

@@ -57,9 +57,9 @@ type sealGroup struct {
 	err     error // Set before done is closed.
 }
 
-func newSealGroup() *sealGroup {
+func newSealGroup(limit time.Duration) *sealGroup {
 	g := &sealGroup{done: make(chan struct{})}
-	g.timeout = time.AfterFunc(sealTimeout, func() { g.finish(ErrTooFewCopies) })
+	g.timeout = time.AfterFunc(limit, func() { g.finish(ErrTooFewCopies) })
 	return g
 }
 
@@ -78,6 +78,8 @@ type grouper struct {
 	// timedOut is set if the last parcel to end used up all its time.
 	timedOut atomic.Bool
 	backlog  atomic.Int64
+	// limit is how long a group waits, if that is over sealTimeout.
+	limit atomic.Int64
 
 	mu      sync.Mutex
 	queue   []*sealGroup
@@ -118,7 +120,7 @@ func (g *grouper) join(joined []*sealGroup, heads []head.Head) ([]*sealGroup, er
 			if len(g.queue) == maxQueued {
 				return nil, ErrFull
 			}
-			g.queue = append(g.queue, newSealGroup())
+			g.queue = append(g.queue, newSealGroup(max(time.Duration(g.limit.Load()), sealTimeout)))
 		}
 		last := g.queue[len(g.queue)-1]
 		last.offeredHeads++

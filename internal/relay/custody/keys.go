@@ -90,7 +90,7 @@ func (o *owner) isFit(k *epochKey, d *directory.Directory) bool {
 	case k == nil || k.under != d:
 		return false
 	case k.reached == unwritten: // It is on its way.
-		return time.Since(k.madeAt) < hedgeAfter+o.delays.usual()
+		return time.Since(k.madeAt) < hedgeAfter+o.epochDelays.usual()
 	}
 	// The monotonic clock stands still while the machine sleeps.
 	age := max(time.Since(k.madeAt), time.Since(k.madeAt.Round(0)))

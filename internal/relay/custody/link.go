@@ -1,6 +1,7 @@
 package custody
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"keelstone.example/treepollen/internal/machine/clock"
+	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/shared/directory"
 )
 
@@ -21,6 +23,7 @@ var errNotOwner = errors.New("custody: not a relay of this directory with that k
 // link is what an owner knows of one custodian. The owner's mutex guards it.
 type link struct {
 	name  string
+	peers *peer.Table
 	renew clock.Signal
 	asked chan struct{} // Closed after the first attempt to recover from it.
 
@@ -28,7 +31,7 @@ type link struct {
 	lacked     []Name    // The parcels that the report had and this relay did not.
 	formerKeys []Name    // The keys in that report that are from an earlier life.
 	recovering bool      // A goroutine fetches what is lacked.
-	downSince  time.Time // Zero while it answers.
+	downSince  time.Time // Zero while it answers in time.
 	answeredAt time.Time // When it last renewed the lease, or asked for that.
 	remindedAt time.Time // When it last asked.
 	hurriedAt  time.Time // When it last brought an epoch forward.
@@ -37,8 +40,9 @@ type link struct {
 	lostAt     time.Time // When a report last lacked a copy that it had confirmed.
 	storedAt   time.Time // When it last confirmed a parcel or share.
 	laggedAt   time.Time // When it last made a parcel need its spares.
+	lateAt     time.Time // When it last had a parcel go to a substitute, unless it has been gone since.
 	full       bool      // It has had no room since it was last told what to free.
-	slow       bool      // It has kept a parcel waiting, and not answered since. Its copies still count.
+	gone       bool      // It has refused a call or fallen silent, so its copies do not count.
 	needed     bool      // Its last report lacked a parcel that is short of copies.
 	openStores int
 	openBytes  int
@@ -46,12 +50,19 @@ type link struct {
 
 func (l *link) isDown() bool { return !l.downSince.IsZero() }
 
-func (l *link) isPassedOver() bool { return l.isDown() || l.full || l.slow }
+func (l *link) isPassedOver() bool { return l.isDown() || l.full || l.peers.State(l.name) != peer.Well }
 
-// markDown has the custodian's copies replaced. It needs o.mu.
-func (o *owner) markDown(l *link) {
-	if !l.isDown() {
-		l.downSince = time.Now()
+// noteLate needs o.mu.
+func (l *link) noteLate() {
+	l.lateAt = time.Now()
+	l.peers.Late(l.name)
+}
+
+// markDown has the custodian's copies replaced, unless it is only slow. It needs o.mu.
+func (o *owner) markDown(l *link, err error) {
+	l.downSince, l.lateAt = cmp.Or(l.downSince, time.Now()), time.Now()
+	if !l.gone && (!peer.IsTimeout(err) || l.peers.State(l.name) == peer.Gone) {
+		l.gone = true
 		if len(l.holds) > 0 {
 			o.hurry(l)
 		}
@@ -60,10 +71,13 @@ func (o *owner) markDown(l *link) {
 
 // markUp needs o.mu.
 func (o *owner) markUp(l *link) {
-	if l.isPassedOver() && o.short {
+	if (l.gone || l.full) && o.short {
 		o.hurry(l)
 	}
-	l.downSince, l.full, l.slow = time.Time{}, false, false
+	if l.gone {
+		l.lateAt = time.Time{}
+	}
+	l.downSince, l.gone, l.full = time.Time{}, false, false
 }
 
 // hurry brings the next epoch forward, which no custodian may do often. The other key holders
@@ -83,7 +97,7 @@ func (o *owner) hurry(l *link) {
 func (o *owner) linkTo(name string) *link {
 	l := o.links[name]
 	if l == nil {
-		l = &link{name: name, renew: clock.NewSignal(), asked: make(chan struct{})}
+		l = &link{name: name, peers: o.env.Peers, renew: clock.NewSignal(), asked: make(chan struct{})}
 		o.links[name] = l
 		if o.startLink != nil {
 			o.startLink(l)
@@ -220,11 +234,13 @@ func (o *owner) renewLease(ctx context.Context, l *link) error {
 	}
 	o.mu.Unlock()
 
+	done := l.peers.Ask(l.name)
 	reply, err := call(ctx, o.env, callTimeout, Lease, l.name, request)
+	done(err)
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if err != nil {
-		o.markDown(l)
+		o.markDown(l, err)
 		return err
 	}
 	o.markUp(l)

@@ -36,7 +36,7 @@ type owner struct {
 	tasks    sync.WaitGroup
 	unread   []parcel // From disk, waiting for a newer directory. Only run uses it.
 
-	epochDelays delays // With the answers that came too late for a client.
+	epochDelays delays // With the answers that took sealTimeout or more.
 
 	sealed, failed, recovered atomic.Int64
 

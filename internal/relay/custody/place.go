@@ -74,11 +74,13 @@ type placement struct {
 	ring      []directory.Node
 	layout    layout
 	began     time.Time
+	limit     time.Duration
 	answers   chan answer
 	tried     []string
-	offered   int       // The slots after these are spares that have not been needed.
-	open      [][]*link // Unanswered attempts.
-	confirmed []string  // By slot.
+	offered   int         // The slots after these are spares that have not been needed.
+	open      [][]*link   // Unanswered attempts.
+	offeredAt []time.Time // Of each slot's latest attempt.
+	confirmed []string    // By slot.
 }
 
 type answer struct {
@@ -131,9 +133,10 @@ func (o *owner) place(ctx context.Context, k *epochKey, l *load, reseal bool) ou
 
 func (p *placement) begin(ctx context.Context, d *directory.Directory) {
 	slots := len(p.placed.holders)
-	p.layout = p.layouts.of(d)
+	p.layout, p.limit = p.layouts.of(d), p.waitLimit(p.reseal)
 	p.ring, p.began, p.answers = d.After(p.env.Self, directory.Relay), time.Now(), make(chan answer, slots+maxWalk)
 	p.tried, p.open, p.confirmed = make([]string, 0, slots), make([][]*link, slots), make([]string, slots)
+	p.offeredAt = make([]time.Time, slots)
 	// A client's parcel lives for seconds, and one that has waited for a beat can wait for its spares too.
 	for thrifty := p.onBeat && !p.reseal; p.offered < slots && (!thrifty || !p.hasAskedEnough()); p.offered++ {
 		p.offer(ctx, p.offered)
@@ -218,7 +221,7 @@ func (p *placement) collect(ctx context.Context, written <-chan struct{}) outcom
 			if p.timeLeft() <= 0 {
 				return result
 			}
-			if !quorum.IsMetBy(confirmed) {
+			if !quorum.IsMetBy(confirmed) && (p.reseal || time.Since(p.began) < sealTimeout) {
 				p.hedge(ctx, len(confirmed))
 			}
 			timer.Reset(min(hedgeAfter, p.timeLeft()))
@@ -228,20 +231,22 @@ func (p *placement) collect(ctx context.Context, written <-chan struct{}) outcom
 	}
 }
 
-// timeLeft is longer for an epoch, for which no client waits. To give up on custodians
-// that are only slow would waste their work, and have the whole backlog sent to them again.
-func (p *placement) timeLeft() time.Duration {
-	limit := sealTimeout
-	if p.reseal {
-		limit = max(limit, min(callTimeout, paceOf(p.env).lease/3))
+// waitLimit follows the custodians' pace. To give up on those that are only slow would waste their
+// work: a client would take its heads to other relays, and an epoch would send its backlog again.
+func (o *owner) waitLimit(reseal bool) time.Duration {
+	least, most := sealTimeout, longestSeal
+	if reseal {
+		least, most = max(least, min(callTimeout, paceOf(o.env).lease/3)), longestReseal
 	}
-	return limit - time.Since(p.began)
+	return min(max(delaysOfSilence*o.epochDelays.usual()+beat, least), most)
 }
 
-// noteDelay hides from clients' parcels an answer for which they could not have waited.
-// If they took that for usual, their time would be up before they tried another relay.
+func (p *placement) timeLeft() time.Duration { return p.limit - time.Since(p.began) }
+
+// noteDelay keeps a slow answer from putting off the time at which a client's parcel tries another relay.
 func (p *placement) noteDelay(slot int, took time.Duration) {
-	p.epochDelays.add(slot, len(p.open), min(took, sealTimeout))
+	p.epochDelays.add(slot, len(p.open), took)
+	p.groups.limit.Store(int64(p.waitLimit(false)))
 	if took < sealTimeout {
 		p.delays.add(slot, len(p.open), took)
 	}
@@ -280,9 +285,9 @@ func (p *placement) note(ctx context.Context, a answer) {
 
 // isPlainSilence reports whether custodians that have not answered by now are to
 // blame. If all are slow, walking on would add connections, and make them slower.
-func (p *placement) isPlainSilence(othersAnswered bool) bool {
+func (p *placement) isPlainSilence(othersAnswered bool, since time.Time) bool {
 	usual := p.usualDelay()
-	return othersAnswered && time.Since(p.began) >= min(delaysOfSilence*usual, usual+longSilence)
+	return othersAnswered && time.Since(since) >= min(delaysOfSilence*usual, usual+max(longSilence, usual-sealTimeout/2))
 }
 
 func (p *placement) hedge(ctx context.Context, confirmed int) {
@@ -290,16 +295,13 @@ func (p *placement) hedge(ctx context.Context, confirmed int) {
 	if mayScout := !p.reseal || p.parcel.isBare(); mayScout && confirmed == 0 && time.Since(p.began) >= delaysOfDoubt*p.usualDelay() {
 		p.offer(ctx, 0) // One scout is enough to learn whether anybody answers.
 	}
-	if !p.isPlainSilence(confirmed > 0) {
-		return
-	}
 	for slot := range p.open {
-		if p.confirmed[slot] != "" {
+		if p.confirmed[slot] != "" || !p.isPlainSilence(confirmed > 0, p.offeredAt[slot]) {
 			continue
 		}
 		p.mu.Lock()
 		for _, l := range p.open[slot] {
-			l.slow = true
+			l.noteLate()
 		}
 		p.mu.Unlock()
 		p.offer(ctx, slot)
@@ -312,12 +314,16 @@ func (p *placement) offer(ctx context.Context, slot int) {
 	if l == nil {
 		return
 	}
-	p.open[slot] = append(p.open[slot], l)
+	p.open[slot], p.offeredAt[slot] = append(p.open[slot], l), time.Now()
 	onBeat := p.onBeat && time.Since(p.began) < linger
 	p.tasks.Go(func() {
 		request := StoreRequest{Parcel: p.parcel.raw, Share: share, Reseal: p.reseal, OnBeat: onBeat, Layout: p.layout}
-		sent := time.Now()
-		reply, err := call(ctx, p.env, p.timeLeft(), Store, l.name, request)
+		sent, done := time.Now(), l.peers.Ask(l.name)
+		overdue := time.AfterFunc(p.timeLeft(), func() { p.noteOverdue(l) })
+		reply, err := call(ctx, p.env, longestReseal, Store, l.name, request) // A late copy counts, and shows the pace.
+		if overdue.Stop() && err == nil {
+			done(nil)
+		}
 		if err == nil && !p.parcel.isBare() {
 			p.noteDelay(slot, time.Since(sent))
 		}
@@ -356,6 +362,15 @@ func (p *placement) nextCustodian(slot int) (*link, Share) {
 	return nil, Share{}
 }
 
+// noteOverdue leaves it to the next renewal whether the custodian is gone.
+func (p *placement) noteOverdue(l *link) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.isPlainSilence(slices.ContainsFunc(p.placed.holders, func(h holder) bool { return h.name != "" }), p.began) {
+		l.noteLate()
+	}
+}
+
 func (p *placement) stored(l *link, slot int, reply StoreReply, err error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -368,9 +383,7 @@ func (p *placement) stored(l *link, slot int, reply StoreReply, err error) {
 	}
 	if err != nil {
 		if p.timeLeft() > 0 {
-			p.markDown(l)
-		} else if p.isPlainSilence(slices.ContainsFunc(p.placed.holders, func(h holder) bool { return h.name != "" })) {
-			l.slow = true // Whether it is down is left to the next renewal.
+			p.markDown(l, err)
 		}
 		return
 	}

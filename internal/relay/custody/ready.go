@@ -92,7 +92,7 @@ func (o *owner) moveProblem() string {
 	moving := o.placedUnder != o.layouts.of(d)
 	for _, r := range o.records {
 		// A liar can return old parcels one by one, so those count only once an epoch has failed to replace them.
-		moving = moving || !r.reclaimed && o.isOutdated(d, r) || r.owed && o.isAstray(r, sizesOf(d).LyingCustodians(), sizesOf(d).LyingHolders())
+		moving = moving || !r.reclaimed && o.isOutdated(d, r) || r.owed && o.isAstray(r, sizesOf(d).LyingCustodians(), sizesOf(d).LyingHolders(), o.takesCopies)
 	}
 	if !moving {
 		return ""
@@ -115,13 +115,13 @@ func (o *owner) isOutdated(d *directory.Directory, r *record) bool {
 
 // isAstray reports whether a parcel or its key counts on relays that stood in for
 // the usual ones, though more than so many of those could take it now. It needs o.mu.
-func (o *owner) isAstray(r *record, custodians, keyHolders int) bool {
+func (o *owner) isAstray(r *record, custodians, keyHolders int, isBack func(name string) bool) bool {
 	strays := func(p *placed, usual []string, borne int) bool {
 		holding, back := 0, 0
 		for _, name := range usual {
 			if slices.ContainsFunc(p.holders, func(h holder) bool { return h.name == name }) {
 				holding++
-			} else if o.takesCopies(name) {
+			} else if isBack(name) {
 				back++
 			}
 		}
@@ -134,6 +134,12 @@ func (o *owner) isAstray(r *record, custodians, keyHolders int) bool {
 func (o *owner) takesCopies(name string) bool {
 	l := o.links[name]
 	return l != nil && l.answers() && !l.isPassedOver()
+}
+
+// isSteady is false for a relay that has lately been slow. Were a backlog moved back to it at once, it would move again
+// whenever another was slow in its turn. It needs o.mu.
+func (o *owner) isSteady(name string) bool {
+	return o.takesCopies(name) && time.Since(o.links[name].lateAt) >= paceOf(o.env).lease
 }
 
 func (l *link) answers() bool { return !l.isDown() && (!l.reportAt.IsZero() || !l.storedAt.IsZero()) }
