@@ -2,6 +2,8 @@
 
 **Partly fixed.** The loop is cut, but a network without spare CPU still falls behind ([K48](k48-overload.md), K159).
 
+[Later cuts](../slow-is-not-gone.md) deal with custodians that take over 4 s.
+
 **Found by** the full CI. `random-faults` acknowledged 82% of its hand-ins and `partition` 48%. For most of each run almost none was acknowledged within 2 s, and a fork was not out after two minutes.
 
 **How it showed.** Relays used three times their usual CPU, and their disks grew while they acknowledged nothing. Relays that had had no fault said that they were not ready.
