@@ -16,6 +16,7 @@ const (
 	SpaceJudge    = 'j'
 	SpaceLookout  = 'l'
 	SpaceMirror   = 'm'
+	SpacePollen   = 'o'
 	SpaceAlmanac  = 'p'
 	SpaceSafe     = 'r'
 	SpaceSequence = 's'

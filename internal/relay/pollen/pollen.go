@@ -70,6 +70,8 @@ type Gatherer struct {
 	quorum    *head.Quorum
 	sources   map[string]*source
 	grains    map[head.LogID]intake.Grain
+	// standIns are from the store, for the logs that have no grain.
+	standIns map[head.LogID]intake.Grain
 	// offered is how many lines there were for each grain's head when it was made.
 	offered map[head.LogID]int
 	// staleSince is when a log's pollen was first seen to be behind its public heads.
@@ -79,9 +81,10 @@ type Gatherer struct {
 
 // source is what one auditor has said.
 type source struct {
-	next      int64
-	restUntil time.Time
-	lines     map[head.LogID][]witness.Cosignature
+	next        int64
+	restUntil   time.Time
+	hasAnswered bool
+	lines       map[head.LogID][]witness.Cosignature
 }
 
 // New makes a Gatherer with no pollen yet.
@@ -115,7 +118,8 @@ func (g *Gatherer) Run(ctx context.Context) {
 			g.passOn()
 		}
 		// A head is often settled only after its cosignatures have come.
-		if forked := g.public.Forked(); g.choose() || renewed || !slices.Equal(forked, g.Pollen().Forked) {
+		moved, fellBack := g.choose(), g.fallBack()
+		if forked := g.public.Forked(); moved || fellBack || renewed || !slices.Equal(forked, g.Pollen().Forked) {
 			g.show(forked)
 		}
 		g.showFull()
@@ -137,7 +141,7 @@ func (g *Gatherer) stalest() (longest time.Duration) {
 
 func (g *Gatherer) reset(d *directory.Directory) {
 	g.quorum, _ = d.Cosigners() // Without auditors there is no pollen.
-	g.directory, g.sources = d, map[string]*source{}
+	g.directory, g.sources, g.standIns = d, map[string]*source{}, map[head.LogID]intake.Grain{}
 	g.offered, g.unreached = map[head.LogID]int{}, map[head.LogID]unreached{}
 	g.grains, g.staleSince = map[head.LogID]intake.Grain{}, map[head.LogID]time.Time{}
 }
@@ -187,7 +191,7 @@ func (g *Gatherer) ask(ctx context.Context) {
 				s.restUntil = time.Now().Add(restTime)
 				return
 			}
-			s.next = batch.Next
+			s.next, s.hasAnswered = batch.Next, true
 			for _, c := range g.forPollen(name, batch) {
 				log := entry.LogOf(c.Key)
 				if _, known := g.directory.Logs().ByID(log); known && len(c.Line) <= maxLineSize {
@@ -236,6 +240,7 @@ func (g *Gatherer) choose() (moved bool) {
 		if grain, ok := g.better(log.ID()); ok {
 			g.grains[log.ID()], moved = grain, true
 			delete(g.staleSince, log.ID())
+			g.store(grain)
 		}
 		g.rejoinIfLeftBehind(log.ID())
 		largest, known := g.public.Largest(log.ID())
@@ -305,6 +310,8 @@ func (g *Gatherer) show(forked []string) {
 	pollen := &intake.Pollen{Forked: forked, Fuller: g.full.get}
 	for _, log := range g.directory.Logs().All() {
 		if grain, ok := g.grains[log.ID()]; ok {
+			pollen.Grains = append(pollen.Grains, grain)
+		} else if grain, ok := g.standIns[log.ID()]; ok {
 			pollen.Grains = append(pollen.Grains, grain)
 		}
 	}

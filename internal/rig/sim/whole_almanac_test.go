@@ -146,8 +146,10 @@ func TestARestartedRelayAnswersFromItsPagesWithNoAuditorInReach(t *testing.T) {
 		}
 		w.Boot(w.relays[0])
 		w.Within(10*time.Second, "the heads end at the door", func() bool {
-			return !slices.ContainsFunc(heads, func(h head.Head) bool { return !w.isAnsweredFromAPage(w.relays[0], h) })
+			return !slices.ContainsFunc(heads, func(h head.Head) bool { return !w.isAnsweredFromAPage(w.relays[0], h) }) &&
+				len(w.Node(w.relays[0]).Relay.Pollen().Grains) > 0
 		})
+		w.endAtTheDoor(w.relays[0], heads)
 	})
 }
 
