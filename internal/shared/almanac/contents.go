@@ -39,7 +39,7 @@ type Contents struct {
 	Signature []byte
 
 	once  sync.Once
-	spine Hashes
+	spine *spine
 }
 
 // KeysOf stands for the keys of a log.
@@ -70,7 +70,8 @@ func (c *Contents) LabelOf(size int64) *Label {
 	if c == nil || size <= 0 || size > c.End.N {
 		return nil
 	}
-	return &c.Labels[At(c.Labels, size)]
+	c.Prepare()
+	return &c.Labels[c.spine.placeOf(size)]
 }
 
 // Lists reports whether a page of a range is in the contents.
@@ -113,22 +114,13 @@ func (c *Contents) Only(keeps func(Range, Page) bool) *Contents {
 	return short
 }
 
-// Prepare does the work of the first HashOf.
-func (c *Contents) Prepare() {
-	c.once.Do(func() {
-		c.spine = make(Hashes, 2*len(c.Labels))
-		for i := range c.Labels {
-			c.spine[c.Labels[i].Range] = c.Labels[i].Hash
-		}
-		HashSource(c.spine.Of).treeAt(c.End.N)
-	})
-}
+// Prepare does the work of the first HashOf or LabelOf.
+func (c *Contents) Prepare() { c.once.Do(func() { c.spine = newSpine(c.Labels, c.End.N) }) }
 
 // HashOf knows the ranges of the labels, and all above them.
 func (c *Contents) HashOf(r Range) (head.Hash, bool) {
 	c.Prepare()
-	hash, known := c.spine[r]
-	return hash, known
+	return c.spine.hashOf(r)
 }
 
 // IsOn reports whether the contents are a prefix of the mirror's branch.
