@@ -5,6 +5,7 @@ package blobs
 import (
 	"io"
 	"io/fs"
+	"iter"
 
 	"keelstone.example/treepollen/internal/machine/kv"
 )
@@ -17,10 +18,15 @@ type Store interface {
 	Put(name string, data []byte) error
 	// ReadAt fills p, or fails.
 	ReadAt(name string, p []byte, offset int64) error
+	// Peek is ReadAt for a few bytes whose choice is secret. It leaves no trace that a Veil cannot hide.
+	// It may go on reading a blob that something else has deleted.
+	Peek(name string, p []byte, offset int64) error
+	// Favour makes Peek quicker for the first of some blobs, in place of any others. The order must show no secret.
+	Favour(names iter.Seq[string])
 	Delete(name string) error
 	// Free is how many more bytes of blobs the disk could take.
 	Free() int64
-	// Veil hides how long some reads take, which shows whether anyone has read the same bytes before.
+	// Veil hides how long some Peeks take, which shows whether anyone has read the same bytes before.
 	// Call it before them, and lift after them.
 	Veil(reads int) (lift func())
 }
@@ -58,6 +64,10 @@ func (s inStore) ReadAt(name string, p []byte, offset int64) error {
 	}
 	return nil
 }
+
+func (s inStore) Peek(name string, p []byte, offset int64) error { return s.ReadAt(name, p, offset) }
+
+func (inStore) Favour(iter.Seq[string]) {}
 
 func (s inStore) Delete(name string) error {
 	var b kv.Batch

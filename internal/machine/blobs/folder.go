@@ -6,7 +6,9 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -27,6 +29,16 @@ type Folder struct {
 	dir string
 	// opened spares each read the walk along dir.
 	opened atomic.Pointer[os.File]
+
+	// changing orders what opens and closes the favoured files.
+	changing sync.Mutex
+	mu       sync.RWMutex
+	favoured map[string]openFile
+}
+
+type openFile struct {
+	*os.File
+	raw syscall.RawConn
 }
 
 // NewFolder touches no disk.
@@ -60,7 +72,31 @@ func (f *Folder) Put(name string, data []byte) error {
 	}
 	f.opened.Store(nil) // The folder may have been replaced.
 	kv.Syncs.Add(2)     // the file and the folder
+	defer f.release(name)
 	return safefile.Replace(f.path(name), data, 0o600)
+}
+
+// ReadAt implements Store.
+func (f *Folder) ReadAt(name string, p []byte, offset int64) error {
+	file, err := os.Open(f.path(name))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	_, err = file.ReadAt(p, offset)
+	return err
+}
+
+// release closes a file that its name no longer leads to.
+func (f *Folder) release(name string) {
+	f.changing.Lock()
+	defer f.changing.Unlock()
+	if file, isOpen := f.favoured[name]; isOpen {
+		f.mu.Lock()
+		delete(f.favoured, name)
+		f.mu.Unlock()
+		_ = file.Close() // It was only read.
+	}
 }
 
 // Free implements Store. A disk that does not say is taken to have unknownFree.
@@ -77,7 +113,10 @@ func (f *Folder) Free() int64 {
 }
 
 // Delete implements Store.
-func (f *Folder) Delete(name string) error { return unlessMissing(os.Remove(f.path(name))) }
+func (f *Folder) Delete(name string) error {
+	defer f.release(name)
+	return unlessMissing(os.Remove(f.path(name)))
+}
 
 func (f *Folder) path(name string) string { return f.dir + string(filepath.Separator) + name }
 

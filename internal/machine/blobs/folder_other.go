@@ -2,18 +2,13 @@
 
 package blobs
 
-import "os"
+import "iter"
 
-// ReadAt implements Store.
-func (f *Folder) ReadAt(name string, p []byte, offset int64) error {
-	file, err := os.Open(f.path(name))
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	_, err = file.ReadAt(p, offset)
-	return err
-}
+// Peek implements Store.
+func (f *Folder) Peek(name string, p []byte, offset int64) error { return f.ReadAt(name, p, offset) }
+
+// Favour implements Store.
+func (*Folder) Favour(iter.Seq[string]) {}
 
 // Veil implements Store.
 func (*Folder) Veil(reads int) (lift func()) { return sleepingVeil(reads) }

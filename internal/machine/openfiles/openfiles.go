@@ -5,4 +5,7 @@ package openfiles
 // ForClients is how many connections the public port may have.
 func ForClients() int { return limit() / 2 }
 
+// ForPages is how many pages of the almanac may be kept open.
+func ForPages() int { return min(limit()/8, 8192) }
+
 const plenty = 1 << 20

@@ -213,6 +213,6 @@ func (s *shelf) deleteDropped() {
 func (s *shelf) excerpt(digest almanac.Digest, index *almanac.Index, size int64, buffer []byte) (almanac.Excerpt, error) {
 	return index.Excerpt(size, func(offset int64, length int) ([]byte, error) {
 		data := slices.Grow(buffer[:0], length)[:length]
-		return data, s.files.ReadAt(digest.String(), data, offset)
+		return data, s.files.Peek(digest.String(), data, offset)
 	})
 }

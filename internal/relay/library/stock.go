@@ -105,6 +105,13 @@ func (s *stock) plan(c *catalog, areLatest bool) {
 	}
 	s.floors.Store(&lowest)
 	s.dropSpares(c, areLatest, room-needed)
+	s.shelf.files.Favour(func(yield func(string) bool) {
+		for _, it := range wanted {
+			if s.shelf.get(it.Digest) != nil && !yield(it.Digest.String()) {
+				return
+			}
+		}
+	})
 }
 
 // divide parts the items where they fill a room on the disk or in memory.
