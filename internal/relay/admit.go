@@ -7,6 +7,7 @@ import (
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/visitor"
 	"keelstone.example/treepollen/internal/relay/intake"
+	"keelstone.example/treepollen/internal/shared/almanac"
 	"keelstone.example/treepollen/internal/shared/api"
 	"keelstone.example/treepollen/internal/shared/entry"
 	"keelstone.example/treepollen/internal/shared/heartbeat"
@@ -55,7 +56,7 @@ func (r *Relay) admit(ctx context.Context, in intake.HandIn) (results []api.Resu
 		if key := entry.HeadKey(h).Short(); !next.seal && !next.refuse && !r.heartbeat.HasSpareCopies(key) {
 			doubtful = append(doubtful, publicHead{climber{index: i, head: h, course: course{seal: true, up: true, urgent: next.accuse}}, key})
 		}
-		if next.accuse {
+		if next.accuse || r.conflictsWithPage(&queries[i]) {
 			accused = append(accused, i)
 		}
 		if common := results[i].Common; common != "" && room.admits(h.LogID()) {
@@ -72,7 +73,7 @@ func (r *Relay) admit(ctx context.Context, in intake.HandIn) (results []api.Resu
 	taken := r.makeDurable(ctx, in, climbers, doubtful, t, ready, results)
 	// Evidence comes last, so that a hand-in which waits holds none.
 	for _, i := range accused {
-		if results[i].Evidence = r.evidenceAgainst(in.Heads[i], &room); results[i].Evidence != nil && t != nil {
+		if results[i].Evidence = r.evidenceAgainst(in.Heads[i], &queries[i], &room); results[i].Evidence != nil && t != nil {
 			r.tickets.note(t, i, finding{evidence: results[i].Evidence})
 		}
 	}
@@ -151,11 +152,15 @@ func (r *Relay) answer(h head.Head, pollen *intake.Pollen) (result api.Result, n
 }
 
 // evidenceAgainst returns nil if there is none, or no room for it.
-func (r *Relay) evidenceAgainst(h head.Head, room *extras) (encoded []byte) {
+func (r *Relay) evidenceAgainst(h head.Head, q *almanac.Query, room *extras) (encoded []byte) {
 	if !room.admits(h.LogID()) {
 		return nil
 	}
-	if e, ok := r.public.Accuse(h); ok {
+	e, ok := r.public.Accuse(h)
+	if !ok {
+		e, ok = r.accuseByPage(q)
+	}
+	if ok {
 		encoded, _ = e.MarshalJSON() // Only the zero Evidence fails.
 	} else {
 		encoded = r.public.EvidenceOn(entry.HeadKey(h))

@@ -1,6 +1,8 @@
 package relay
 
 import (
+	"keelstone.example/treepollen/evidence"
+	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/relay/intake"
 	"keelstone.example/treepollen/internal/shared/almanac"
 	"keelstone.example/treepollen/internal/shared/api"
@@ -46,6 +48,29 @@ func (r *Relay) answerFromAlmanac(q almanac.Query, pollen *intake.Pollen) (resul
 	}
 	result.Status, result.OverBudget = api.Durable, r.public.OverBudget(log)
 	return result, ok
+}
+
+// conflictsWithPage reports whether a page on this relay's branch has a head's size with another root.
+func (r *Relay) conflictsWithPage(q *almanac.Query) bool {
+	rival := q.Rival()
+	if rival == nil {
+		return false
+	}
+	m := r.public.Mirrors.Of(q.Head.LogID())
+	return m != nil && rival.IsOn(m)
+}
+
+// accuseByPage sets a head against its rival in a page.
+func (r *Relay) accuseByPage(q *almanac.Query) (evidence.Evidence, bool) {
+	if !r.conflictsWithPage(q) {
+		return evidence.Evidence{}, false
+	}
+	rival, err := r.Logs().Open(q.Rival().Checkpoints[0])
+	if err != nil {
+		return evidence.Evidence{}, false
+	}
+	e, err := evidence.New([2]head.Head{q.Head, rival}, rival.Size(), [2]head.Hash{q.Head.Root(), rival.Root()}, [2]head.Proof{})
+	return e, err == nil
 }
 
 // ticketFor makes a hand-in's ticket. That keeps the proofs from the almanac, since no receipt will bring them.

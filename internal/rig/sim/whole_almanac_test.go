@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"keelstone.example/treepollen/evidence"
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/blobs"
 	"keelstone.example/treepollen/internal/machine/clock"
@@ -16,6 +17,7 @@ import (
 	"keelstone.example/treepollen/internal/rig/sim"
 	"keelstone.example/treepollen/internal/rig/simlog"
 	"keelstone.example/treepollen/internal/shared/almanac"
+	"keelstone.example/treepollen/internal/shared/api"
 )
 
 func (w *world) allRecall(limit time.Duration, heads ...head.Head) {
@@ -98,6 +100,22 @@ func TestAVictimsHeadGetsItsEvidenceAtAnyRelay(t *testing.T) {
 		w.Within(10*time.Minute, "every relay gives the evidence", sim.Every(w.relays, func(name string) bool {
 			return w.HandIn(name, w.NewClient(), w.Open(fork.Note)).Evidence != nil
 		}))
+	})
+}
+
+func TestTheRivalOfAHeadInAPageGetsItsEvidenceAtTheDoor(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w, log, heads := pagedWorld(t, 3, simlog.Tiles)
+		twin := w.Open(log.Tag(simlog.TagExtension, signOld(log.Branch, heads[3].Size()), 1).Note)
+		if got := w.HandIn(w.relays[0], w.NewClient(), twin); got.Evidence != nil {
+			t.Error("a head with the page's root is accused")
+		}
+		fork := oldFork(log, heads[4].Size())
+		got := w.HandIn(w.relays[0], w.NewClient(), w.Open(fork.Note))
+		if _, err := evidence.Parse(w.Directory().Logs(), got.Evidence); err != nil || got.Status != api.Durable {
+			t.Errorf("the answer is %+v: %v", got, err)
+		}
+		w.exposed(time.Minute, fork)
 	})
 }
 

@@ -81,6 +81,14 @@ func (q *Query) BoundCopy(logs *head.Logs, h head.Head) head.Head {
 	return h
 }
 
+// Rival returns what a page has of the verified head's size, if that has another root. Otherwise it is nil.
+func (q *Query) Rival() *Entry {
+	if q.ofSize == nil || q.Head.IsZero() || q.ofSize.Tree == q.Head.Tree() {
+		return nil
+	}
+	return q.ofSize
+}
+
 // An Entry is what a page has of one size.
 type Entry struct {
 	Tree        head.Tree
