@@ -26,7 +26,7 @@ func TestAPageIsRewrittenOnlyOnceItHasDoubled(t *testing.T) {
 			if len(pages) > 0 && (len(kept) == 0) != (total >= 2*int(pages[0].Heads)) {
 				t.Fatalf("with %d more heads, %d of %v stay", len(late), len(kept), pages)
 			}
-			pages, written = append(kept, almanac.Page{Heads: int32(merged + len(late))}), written+merged+len(late)
+			pages, written = append(pages[:len(kept)], almanac.Page{Heads: int32(merged + len(late))}), written+merged+len(late)
 			if len(pages) > almanac.MaxStack {
 				t.Fatalf("a label has %v", pages)
 			}
