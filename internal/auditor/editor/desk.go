@@ -76,7 +76,7 @@ func (d *desk) run(ctx context.Context) {
 	case <-d.judge.Feed.Ready():
 	case <-ctx.Done():
 	}
-	d.sweepAt = time.Now().Add(sweepPause - rand.N(sweepPause/4)) // Logs take turns.
+	d.sweepAt = time.Now().Add(sweepPause - time.Duration(d.id[0])*sweepPause/1024) // Logs take turns.
 	var s sitting
 	for pause := shortestPause / 2; ctx.Err() == nil; {
 		changed := d.env.Directory.Changed()

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/machine/blobs"
 	"keelstone.example/treepollen/internal/machine/host"
 	"keelstone.example/treepollen/internal/rig/sim"
 	"keelstone.example/treepollen/internal/rig/simlog"
@@ -97,7 +98,9 @@ func TestFoldingLosesNoFork(t *testing.T) {
 				kind := []simlog.API{simlog.Tiles, simlog.RFC6962, simlog.Tiles, simlog.SumDB}[seed%4]
 				h.log = simlog.New(simlog.Config{Origin: "example.com/log", API: kind, Seed: seed, Size: 3000 + h.random.Int64N(1e5)})
 				h.first, h.asked = h.log.Size(), map[int64]bool{}
-				h.world = newWorld(t, 4, 4, directory.Timing{Window: shortWindow}, sim.Log{Log: h.log}).startBusy()
+				h.world = newWorld(t, 4, 4, directory.Timing{Window: shortWindow}, sim.Log{Log: h.log})
+				h.Prepare = func(env *host.Env) { env.Pages = noRoom{blobs.In(env.Store)} } // Pages would keep the heads that are folded.
+				h.startBusy()
 				for range 30 {
 					h.event()
 				}
