@@ -12,7 +12,7 @@ import (
 // After each scrubPause, pages are read until scrubBytes have been found intact.
 const scrubPause, scrubBytes = 10 * time.Second, 4 << 20
 
-// scrub reads every page at once, those of the items first, and vouches for each that is intact. Then it goes round them slowly.
+// scrub reads every page at once, those of the items first, and vouches for each whose checksums hold. Then it goes round their digests slowly.
 // The door cannot report damage: that would show what a client brought.
 func (s *shelf) scrub(ctx context.Context, first []item) {
 	var digests []almanac.Digest
@@ -36,7 +36,7 @@ func (s *shelf) checkAll(ctx context.Context, digests []almanac.Digest) {
 			continue
 		}
 		pacer.Pace()
-		if data := s.read(digest, buffer); data != nil {
+		if data := s.readIf(digest, buffer, (*almanac.Index).HasChecksums); data != nil {
 			buffer = data
 			s.vouch(digest)
 		}

@@ -159,12 +159,16 @@ func (s *shelf) add(index *almanac.Index, data []byte) error {
 
 // read returns a whole page, in buffer if that is large enough, or nil. A damaged one is deleted, so that it is fetched again.
 func (s *shelf) read(digest almanac.Digest, buffer []byte) []byte {
+	return s.readIf(digest, buffer, func(_ *almanac.Index, data []byte) bool { return sha256.Sum256(data) == digest })
+}
+
+func (s *shelf) readIf(digest almanac.Digest, buffer []byte, isIntact func(*almanac.Index, []byte) bool) []byte {
 	index := s.get(digest)
 	if index == nil {
 		return nil
 	}
 	data := slices.Grow(buffer[:0], int(index.Bytes()))[:index.Bytes()]
-	if s.files.ReadAt(digest.String(), data, 0) == nil && sha256.Sum256(data) == digest {
+	if s.files.ReadAt(digest.String(), data, 0) == nil && isIntact(index, data) {
 		return data
 	}
 	s.changing.Lock()

@@ -202,6 +202,21 @@ func (x *Index) cut(data []byte, first, end int) Excerpt {
 	return e
 }
 
+// HasChecksums reports whether the bytes are a whole page that no fault has changed. That is far quicker than its digest.
+func (x *Index) HasChecksums(page []byte) bool {
+	if int64(len(page)) != x.Bytes() {
+		return false
+	}
+	var start uint32
+	for _, end := range x.bounds {
+		if _, ok := cutChecksum(page[start:end]); !ok {
+			return false
+		}
+		start = end
+	}
+	return true
+}
+
 // Unbind returns a page's checkpoints, and adds its hashes to those given, if any. It checks no signature.
 func Unbind(page []byte, origin string, hashes Hashes) (checkpoints [][]byte, err error) {
 	above := Hashes{}

@@ -136,6 +136,21 @@ func TestDamageNeverGivesAnotherHead(t *testing.T) {
 	}
 }
 
+func TestTheChecksumsCoverEveryByte(t *testing.T) {
+	_, page := newFixture(simlog.Tiles).evenPage(t, 2*blockHeads+1, 115)
+	index := must.Get(ParseIndex(page))
+	if !index.HasChecksums(page) || index.HasChecksums(page[:len(page)-1]) || index.HasChecksums(make([]byte, len(page))) {
+		t.Fatal("a whole page is not told from a short or blank one")
+	}
+	for i := range page {
+		page[i] ^= 1
+		if index.HasChecksums(page) {
+			t.Fatalf("damage at byte %d goes unnoticed", i)
+		}
+		page[i] ^= 1
+	}
+}
+
 func TestAHeadTakesAboutThreeHundredBytes(t *testing.T) {
 	if _, page := newFixture(simlog.Tiles).evenPage(t, MaxHeads, 115); len(page)/MaxHeads > 360 {
 		t.Errorf("a head takes %d bytes", len(page)/MaxHeads)
