@@ -223,7 +223,7 @@ func (all CPUs) Bill(names ...string) Bill {
 }
 
 // pacedCheckers check heads with no mutex held, and give way between two.
-var pacedCheckers = []string{"relay/intake", "shared/home"}
+var pacedCheckers = []string{"relay/intake", "shared/home", "shared/almanac"}
 
 func (c *CPU) verifier(public ed25519.PublicKey) func(message, sig []byte) bool {
 	verify := hosttest.VerifyOnce(public)

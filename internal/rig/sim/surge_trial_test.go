@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"net/http"
+	"net/url"
 	"slices"
 	"strings"
 	"sync"
@@ -15,13 +16,13 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/host"
 	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/rig/scenario"
 	"keelstone.example/treepollen/internal/rig/sim"
 	"keelstone.example/treepollen/internal/rig/simlog"
+	"keelstone.example/treepollen/internal/shared/api"
 	"keelstone.example/treepollen/internal/shared/directory"
 )
 
@@ -56,7 +57,7 @@ type surge struct {
 	pastTheAlmanac atomic.Bool
 
 	mu      sync.Mutex
-	victims []*victim
+	victims map[string]*victim // by their heads
 }
 
 // A sample has the network's totals at one moment.
@@ -71,17 +72,17 @@ type sample struct {
 
 // A victim hands in its fork once.
 type victim struct {
-	at         time.Time
-	relay      int
-	refuted    bool // by the relay's mirror
-	status     int
-	first, out time.Time // when the first auditor held it, and the last
+	at      time.Time
+	relay   int
+	refuted bool // by the relay's mirror
+	status  int
+	held    map[string]time.Time // since when, by auditor
 }
 
 const sampleEvery, victimEvery = 10 * time.Second, 2 * time.Second
 
 func newSurge(t *testing.T, n surgeNetwork) *surge {
-	s := &surge{surgeNetwork: n}
+	s := &surge{surgeNetwork: n, victims: map[string]*victim{}}
 	var logs []sim.Log
 	for _, l := range (&scenario.Scenario{Network: scenario.Network{StandardLogs: surgeLogs}}).AllLogs() {
 		log := simlog.New(simlog.Config{
@@ -185,35 +186,46 @@ func (s *surge) offer(perSecond float64, length time.Duration, withVictims bool)
 // sendVictim brings in turn a fork that mirrors refute, and one that is too old for them.
 func (s *surge) sendVictim() {
 	n := len(s.victims)
+	if n == 0 {
+		for _, name := range s.auditors {
+			go s.watch(name)
+		}
+	}
 	random, log := rand.New(rand.NewPCG(3, uint64(n))), s.sims[n/2%len(s.sims)]
-	v := &victim{at: time.Now(), relay: sim.Zipf(random, len(s.clients.Ports)), refuted: n%2 == 0}
+	v := &victim{at: time.Now(), relay: sim.Zipf(random, len(s.clients.Ports)), refuted: n%2 == 0, held: map[string]time.Time{}}
 	signed := s.began.Add(-3 * time.Second) // Mirrors have this size however late they are.
 	if !v.refuted {
 		signed = s.began.Add(-scenario.AgeAt(24*time.Hour, random.Float64()) / 4)
 	}
 	size := log.SizeAt(signed)
 	note := log.Fork(fmt.Sprint("victim-", n), size-1).SignAt(size, signed).Note
-	s.victims = append(s.victims, v)
+	s.mu.Lock()
+	s.victims[string(s.Open(note).Bytes())] = v
+	s.mu.Unlock()
 	go func() {
 		status, _ := s.clients.Ports[v.relay].PostDirectly(s.NewClient(), sim.HandInTarget, note, sim.Patience)
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		v.status = status
 	}()
-	go s.watch(v, s.Open(note))
 }
 
-func (s *surge) watch(v *victim, h head.Head) {
-	for lacking := slices.Clone(s.auditors); len(lacking) > 0 && clock.Sleep(s.t.Context(), max(100*time.Millisecond, time.Since(v.at)/50)); {
-		lacking = slices.DeleteFunc(lacking, func(name string) bool { return s.Verdict(name, h) != "" })
+// watch notes when an auditor's feed shows each fork. A look-up by size would make work, and wait for it: it asks the other auditors.
+func (s *surge) watch(auditor string) {
+	for after := ""; ; {
+		var page api.Heads
+		s.Get(auditor, "/v1/feed?after="+url.QueryEscape(after), &page)
 		s.mu.Lock()
-		if len(lacking) < len(s.auditors) && v.first.IsZero() {
-			v.first = time.Now()
-		}
-		if len(lacking) == 0 {
-			v.out = time.Now()
+		for _, held := range page.Heads {
+			if v := s.victims[held.Checkpoint]; v != nil && v.held[auditor].IsZero() {
+				v.held[auditor] = time.Now()
+			}
 		}
 		s.mu.Unlock()
+		after = cmp.Or(page.Next, after)
+		if len(page.Heads) == 0 && !clock.Sleep(s.t.Context(), 100*time.Millisecond) {
+			return
+		}
 	}
 }
 
@@ -226,11 +238,12 @@ func (s *surge) worstFork(refuted bool) (worst time.Duration, notOut int, text s
 		if v.refuted != refuted {
 			continue
 		}
-		if v.out.IsZero() {
-			notOut++
+		times := slices.SortedFunc(maps.Values(v.held), time.Time.Compare)
+		if len(times) < len(s.auditors) {
+			notOut, times = notOut+1, append(times, time.Now())
 		}
-		toFirst = append(toFirst, cmp.Or(v.first, time.Now()).Sub(v.at).Round(100*time.Millisecond))
-		wait := cmp.Or(v.out, time.Now()).Sub(v.at).Round(100 * time.Millisecond)
+		toFirst = append(toFirst, times[0].Sub(v.at).Round(100*time.Millisecond))
+		wait := times[len(times)-1].Sub(v.at).Round(100 * time.Millisecond)
 		if waits = append(waits, wait); wait >= worst {
 			worst, text = wait, fmt.Sprintf("came at %v to the relay of rank %d and got status %d", v.at.Sub(s.began), v.relay+1, v.status)
 		}
