@@ -47,6 +47,24 @@ They are calculated, not measured.
 
 Wrong guesses: that the logs were a large part of a trip, and that the tail of 7 s at f30f5db8 was the product's alone. The same code's worst fork that got out took 3.8 s here, on hosts that stole 6% on average and not 12%. One run each cannot prove that this is the cause.
 
+### Three times the load
+
+Two runs of `mature-33k`, with the same product. The second had [the rig in three processes](the-rig-apart.md). Neither had `round_trip`, and the busiest relays had four cores.
+
+| 33,000 hand-ins a second | First | Second |
+|---|---|---|
+| Exposure: half, 90%, last | 2.0, 7.2, 48 s; one not out | 2.3, 4.8, 51 s; two not out |
+| Acknowledgement: typical, slowest 1%; never | 408 ms, 2.7 s; 0.4% | 360 ms, 1.9 s; 0.1% |
+| Receipts a second; backlog; spare heads at the end | 43,000; 210,000; 153,000 | 48,000; 220,000; 99,000 |
+| An offer's stay at its own relay: typical, slowest 1% | 20 ms, 7.7 s | 24 ms, 8.8 s |
+| At the entry and the home, slowest 1% | 0.3 and 1.4 s | 0.8 and 2.6 s |
+| Relays up to the 90%: computing, kernel, run queue, idle | 12, 5, 50, 33% | 12, 5, 39, 44% |
+| Auditors, the same | 38, 11, 38, 13% | 38, 11, 36, 14% |
+| The rig was late by up to | 533 ms | 539 ms |
+
+The typical fork is no slower than at 11,000. The five slowest of each run were handed in at `relay-1`, `-2`, `-7` or `-8`, and the three that never got out had been answered with `retry`.
+So what gives first is the busiest relays' backlog, and the relays just below the sixth, which share a VM and wait for its cores. In the first run an offer stayed 12 s on average with `relay-9` as its carrier or exit.
+
 ### Cold
 
 ```

@@ -1,0 +1,58 @@
+# Keeping the rig out of the figures
+
+## The problem
+
+At f30f5db8 one process played a driver's clients, logs and observer. In the ramps at full size it ran up to 19 s late, so nobody could say whether the network or the rig had failed to recover.
+The checker's look-ups were in the product's cost. Each run bound its history again, on every machine.
+
+## Three processes
+
+The clients' process now starts one for the logs and one for the observer, with its own command line. It sends the observer heads through a pipe, and each child answers at the end with what it measured.
+Making them jobs in the list of machines was the other way. It would have changed every command, and needed a port for the heads. A run on one machine without `--drivers` stays one process.
+
+One run each at full size, at 33,000 hand-ins a second, on the same VMs. The second also has the two savings below, and its nodes' data was on another file system.
+
+| | One process | Three |
+|---|---|---|
+| A request to a log: typical, slowest 1% | 13 ms, 471 ms | 9 ms, 195 ms |
+| Timers late by up to | 326 ms | clients 153 ms, logs 48, observer 45 |
+| Hand-ins late by up to | 533 ms | 539 ms |
+| The rig's cores | 13.9 | 14.8: clients 8.9, logs 4.4, observer 1.5 |
+
+Hand-ins are no less late. In the second run that was in the first 30 s only, and the cause was not found. It counts against the network's latency, and the table says so.
+
+## The checker's look-ups
+
+Nodes cannot say which of their CPU a look-up took, since it goes on at the homes. So `look_up_later` moves the look-ups out of the duration, and the report counts them.
+Nine relays and nine auditors at 300 a second on four cores, three runs each in turn:
+
+| For a hand-in | 0.56 look-ups | None |
+|---|---|---|
+| Frames | 14.9, 14.9, 15.0 | 6.0, 5.9, 5.7 |
+| Auditors' CPU, ms | 2.5, 2.5, 2.7 | 2.0, 2.2, 1.8 |
+
+So a look-up costs about 16 frames and 1 ms. The checker follows at most 100 heads a second, which at 11,000 hand-ins is under 0.02 ms for each.
+The switch is off unless a scenario sets it, since the checker then sees less. The polls that time forks stay in the cost.
+
+## A history, once
+
+Binding 1.2 million heads took each VM 31 to 54 s. With the pages at hand, a run's own binding took 1.7 s on the one that was looked at.
+Sending one machine's pages to the others was not tried: each would fetch gigabytes, and all of them can bind at once.
+
+## The clients' cost
+
+`BenchmarkOffer/mature` at 14,000 a second on four cores, after 15 s of warm-up, with a connection for each hand-in. Its profile had 44% in the kernel, of which most is to connect and close, and 28% in signing old heads.
+
+| Change | µs for a hand-in |
+|---|---|
+| Before | 116, 120 |
+| Rare old heads no longer push common ones out of the cache | 107, 100 |
+| A relay's name is resolved once | not measured alone; loopback has no names |
+
+Signing a run's heads ahead was rejected: ten million distinct heads are the point of the traffic. Kept connections would halve the cost, but that is the scenario's choice.
+
+## A bound that was the rig's
+
+Behind a proxy, all drivers share 850 connections to a relay. A driver 80 ms away held one for the whole way, where a real proxy holds it only while its relay works.
+By calculation that alone caps a relay near 15,000 hand-ins a second, and the busiest gets 16,700 at the peak. `round_trip` now adds the requests that are on the wire, for `large` relays.
+A stalled relay thus gets more at once than a proxy would let through. No run at full size has used it yet.
