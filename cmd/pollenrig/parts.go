@@ -21,8 +21,6 @@ const (
 	maxDrivers = 64
 	// The warm-up begins when the nodes have had this long to start.
 	startTime, startTimePerNode = 5 * time.Second, 30 * time.Millisecond
-	// A history adds the time to bind its newest pages, and to give each node its links.
-	historyTime, historyTimePerNode = 10 * time.Second, 100 * time.Millisecond
 	// nodesNice lets the drivers go first. Real clients and logs do not slow down when nodes are busy.
 	nodesNice = 5
 )
@@ -36,7 +34,7 @@ func (f *runFlags) runInParts(cmd *cobra.Command, path string, config run.Config
 		if err := run.Bind(config, time.Now()); err != nil {
 			return err
 		}
-		ahead += historyTime + time.Duration(len(config.Plan.Nodes))*historyTimePerNode
+		ahead = startTime + run.PastEnds(config.Plan)
 	}
 	start := time.Now().Add(ahead)
 	parts, ctx := errgroup.WithContext(cmd.Context())

@@ -11,6 +11,7 @@ import (
 	"keelstone.example/treepollen/internal/command/nodedir"
 	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/rig/past"
+	"keelstone.example/treepollen/internal/rig/procstat"
 	"keelstone.example/treepollen/internal/shared/almanac"
 	"keelstone.example/treepollen/internal/shared/directory"
 )
@@ -56,24 +57,52 @@ func (n *node) inherit(a *past.Almanac) error {
 	return nil
 }
 
-// ownFiles lists what is in a node's data folder, but for the pages that the rig has put there.
-func (n *node) ownFiles(a *past.Almanac) (paths []string) {
+func pageSizes(a *past.Almanac) map[string]int64 {
 	if a == nil {
-		return []string{n.dataDir()}
+		return nil
 	}
-	given := map[string]bool{filepath.Base(n.pagesDir()): true}
+	sizes := map[string]int64{}
 	for _, page := range a.Pages() {
-		given[page.Digest.String()] = true
+		sizes[page.Digest.String()] = int64(page.Bytes)
+	}
+	return sizes
+}
+
+// listData lists what is in a node's data folder. Of the pages that the rig has put there, it gives only the size.
+func (n *node) listData() (own []string, givenBytes int64) {
+	if n.given == nil {
+		return []string{n.dataDir()}, 0
 	}
 	for _, dir := range []string{n.dataDir(), n.pagesDir()} {
-		entries, _ := os.ReadDir(dir) // A wiped disk has no pages.
-		for _, entry := range entries {
-			if !given[entry.Name()] {
-				paths = append(paths, filepath.Join(dir, entry.Name()))
+		for _, name := range namesIn(dir) {
+			if size, isGiven := n.given[name]; isGiven {
+				givenBytes += size
+			} else if path := filepath.Join(dir, name); path != n.pagesDir() {
+				own = append(own, path)
 			}
 		}
 	}
-	return paths
+	return own, givenBytes
+}
+
+// namesIn returns none for a folder that a fault has wiped.
+func namesIn(dir string) []string {
+	folder, err := os.Open(dir)
+	if err != nil {
+		return nil
+	}
+	defer folder.Close()
+	names, _ := folder.Readdirnames(0)
+	return names
+}
+
+// diskSize does not ask for the size of each page, which would cost the rig more than a quiet relay costs.
+func (n *node) diskSize() int64 {
+	own, size := n.listData()
+	for _, path := range own {
+		size += procstat.FolderSize(path)
+	}
+	return size
 }
 
 // A trace is a part of a signature that every spelling of it has. In ECDSA's, that is r.

@@ -10,8 +10,11 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"runtime"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"keelstone.example/treepollen/internal/command/nodedir"
 	"keelstone.example/treepollen/internal/machine/clock"
@@ -59,15 +62,24 @@ func Start(config Config) (*Fleet, error) {
 	if err != nil {
 		return nil, err
 	}
+	given := pageSizes(config.Almanac)
+	var preparing errgroup.Group
+	preparing.SetLimit(runtime.GOMAXPROCS(0))
 	for _, planned := range config.Plan.Nodes {
 		if planned.Machine != config.Machine {
 			continue
 		}
 		n := &node{Node: planned, dir: filepath.Join(config.Data, planned.Name), absent: planned.Joins != plan.Always}
-		if err := n.prepare(config, proxies); err != nil {
-			return nil, fmt.Errorf("%s: %w", n.Name, err)
-		}
-		f.nodes = append(f.nodes, n)
+		n.given, f.nodes = given, append(f.nodes, n)
+		preparing.Go(func() error {
+			if err := n.prepare(config, proxies); err != nil {
+				return fmt.Errorf("%s: %w", n.Name, err)
+			}
+			return nil
+		})
+	}
+	if err := preparing.Wait(); err != nil {
+		return nil, err
 	}
 	if config.OwnCores {
 		if err := f.dealCores(); err != nil {
@@ -177,7 +189,8 @@ func (f *Fleet) Files() map[string][]string {
 	files := map[string][]string{}
 	for _, n := range f.nodes {
 		if n.Malicious == nil && exists(n.dataDir()) {
-			files[n.Name] = append(n.ownFiles(f.config.Almanac), n.command.LogFile)
+			own, _ := n.listData()
+			files[n.Name] = append(own, n.command.LogFile)
 		}
 	}
 	return files

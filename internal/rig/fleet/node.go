@@ -31,6 +31,7 @@ type node struct {
 	dir     string
 	command procs.Command
 	rigged  bool
+	given   map[string]int64 // the sizes of the history's pages, by their names
 	random  *rand.Rand
 	cores   []int // nil leaves the choice to the kernel
 
@@ -160,7 +161,7 @@ func (n *node) stop(out string) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.absent, n.ranToTheEnd = true, n.process != nil
-	n.usage.Disk = procstat.FolderSize(n.dataDir())
+	n.usage.Disk = n.diskSize()
 	if process := n.process; process != nil {
 		n.process = nil
 		if err := process.Stop(); err != nil && !n.mayExit && n.Malicious == nil {

@@ -67,7 +67,7 @@ func (n *node) prepare(config Config, proxies []netip.Prefix) error {
 	if err := n.writeFolder(p, settings); err != nil {
 		return err
 	}
-	if config.Almanac != nil {
+	if config.Almanac != nil && !exists(n.pagesDir()) { // A machine that comes back keeps what its nodes have stored.
 		if err := n.inherit(config.Almanac); err != nil {
 			return err
 		}

@@ -58,7 +58,7 @@ func (f *Fleet) plot(ctx context.Context, zero time.Time) {
 	step := f.config.Plan.Scenario.Duration.Duration / Points
 	for i := 0; i < Points && clock.Sleep(ctx, time.Until(zero.Add(time.Duration(i+1)*step))); i++ {
 		for _, n := range f.nodes {
-			disk := procstat.FolderSize(n.dataDir())
+			disk := n.diskSize()
 			n.mu.Lock()
 			if n.process != nil {
 				n.usage.Timeline[i] = Point{n.last.Memory, disk}

@@ -126,6 +126,9 @@ func (c *Clients) send(a *attempt, h *handIn, wait time.Duration) error {
 		return h.audited || c.follows(head) || slices.ContainsFunc(c.bad, func(bad []byte) bool { return bytes.Equal(bad, head) })
 	}
 	answer, proofs, err := c.ask(a, h, wait, follows)
+	if neverSent(err) {
+		return err
+	}
 	taken, followed := 0, []int(nil)
 	for i, result := range a.results {
 		if result.Status == record.Durable && h.relay.Malicious == nil && follows(h.heads[i]) && (h.staged || h.due.Before(c.end())) {

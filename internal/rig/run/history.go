@@ -25,11 +25,16 @@ import (
 	"keelstone.example/treepollen/internal/shared/almanac"
 )
 
-const (
-	pastFile = "history.json"
-	// pastEnds is how long before an agreed start the history ends, so that all machines bind the same pages.
-	pastEnds = 3 * time.Minute
-)
+const pastFile = "history.json"
+
+// PastEnds is how long before an agreed start the history ends, on all machines alike. The nodes get their pages and start in that time.
+func PastEnds(p *plan.Plan) time.Duration {
+	nodes := make([]int, len(p.Machines))
+	for _, n := range p.Nodes {
+		nodes[n.Machine]++
+	}
+	return 10*time.Second + time.Duration(len(p.Nodes))*40*time.Millisecond + time.Duration(slices.Max(nodes))*200*time.Millisecond
+}
 
 // history says whose pages a folder has.
 type history struct {
@@ -72,7 +77,7 @@ func Bind(config Config, epoch time.Time) (err error) {
 		return err
 	}
 	m.simulateLogs()
-	_, err = m.bindUntil(time.Now().Add(-pastEnds))
+	_, err = m.bindUntil(time.Now())
 	return err
 }
 
@@ -84,11 +89,12 @@ func (m *machine) bindPast(ctx context.Context) (*past.Almanac, error) {
 	if m.alone() {
 		return m.bindUntil(time.Now())
 	}
-	end := m.Start.Add(-pastEnds)
-	if !clock.Sleep(ctx, time.Until(end)) {
-		return nil, context.Cause(ctx)
+	end := m.Start.Add(-PastEnds(m.Plan))
+	a, err := m.bindUntil(end)
+	if err == nil && !clock.Sleep(ctx, time.Until(end)) { // No node may know a head before its log has signed it.
+		err = context.Cause(ctx)
 	}
-	return m.bindUntil(end)
+	return a, err
 }
 
 func (m *machine) bindUntil(now time.Time) (a *past.Almanac, err error) {
