@@ -39,6 +39,9 @@ The switch is off unless a scenario sets it, since the checker then sees less. T
 Binding 1.2 million heads took each VM 31 to 54 s. With the pages at hand, a run's own binding took 1.7 s on the one that was looked at.
 Sending one machine's pages to the others was not tried: each would fetch gigabytes, and all of them can bind at once.
 
+All 120 days are 21,000 pages, and that showed two more costs. Asking for each page's size took the rig 15 s of CPU in a 30 s run with 15 relays. It now knows the sizes of those that it gave out, and takes 3.5 s.
+And a history ended three minutes before an agreed start, to leave time for binding, so a third of the clients' heads were in no page at first. Logs can sign ahead, so machines now bind first, and wait.
+
 ## The clients' cost
 
 `BenchmarkOffer/mature` at 14,000 a second on four cores, after 15 s of warm-up, with a connection for each hand-in. Its profile had 44% in the kernel, of which most is to connect and close, and 28% in signing old heads.
@@ -56,3 +59,8 @@ Signing a run's heads ahead was rejected: ten million distinct heads are the poi
 Behind a proxy, all drivers share 850 connections to a relay. A driver 80 ms away held one for the whole way, where a real proxy holds it only while its relay works.
 By calculation that alone caps a relay near 15,000 hand-ins a second, and the busiest gets 16,700 at the peak. `round_trip` now adds the requests that are on the wire, for `large` relays.
 A stalled relay thus gets more at once than a proxy would let through. No run at full size has used it yet.
+
+## What is still the rig's
+
+A driver that is short of CPU can keep an overload going. With 15 mature relays and the rig on four cores, 3,000 and 4,000 hand-ins a second from the nodes' first seconds left tens of thousands of clients retrying, and the driver up to 11 s late.
+The relays had recovered within the run, and the clients had not. Reached by a step after 40 s, the same 4,000 were all acknowledged within a second. One run each. The table's last line tells the two apart.
