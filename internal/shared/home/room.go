@@ -2,7 +2,6 @@ package home
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"time"
 
@@ -143,28 +142,13 @@ func (k *Holder) isFull() bool {
 	return k.room.isLimited() && k.isCrowded() && k.env.Store.Size() > k.env.Budget()
 }
 
-// floorForRoom is the time that leaves a quarter of the proven heads' room free, if that is full.
-func (k *Holder) floorForRoom() int64 {
-	var excess int64
+// floorForRoom is the time that leaves about a quarter of the proven heads' room free, if that is full.
+func (k *Holder) floorForRoom() (floor int64) {
 	k.locked(func() {
 		if k.room.isCrowded() {
-			excess = k.room.proven - k.room.budget/provenShare*3/4
+			excess := k.room.proven - k.room.budget/provenShare*3/4
+			floor = k.replica.FloorUnder(float64(excess) / float64(k.room.proven))
 		}
 	})
-	if excess == 0 {
-		return 0
-	}
-	bytesAt := map[int64]int64{}
-	k.disk.Scan(nil, func(_, value []byte) bool {
-		if r := parse(value); r.isProven() {
-			bytesAt[r.time] += int64(keySize + len(value))
-		}
-		return true
-	})
-	for _, at := range slices.Sorted(maps.Keys(bytesAt)) {
-		if excess -= bytesAt[at]; excess <= 0 {
-			return min(at+1, clock.Now().Unix())
-		}
-	}
-	return 0
+	return min(floor, clock.Now().Unix())
 }

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"iter"
+	"maps"
 	"math"
 	"slices"
 )
@@ -38,6 +39,42 @@ func (b *bucketSum) find(l listing) (at int, found bool) {
 		}
 		return bytes.Compare(x.digest[:], y.digest[:])
 	})
+}
+
+// isListed reports, without a read, whether a record is here with the same state and height.
+func (r *Replica) isListed(record Record) bool {
+	r.read(record.Key[0])
+	b := r.shards[record.Key[0]].buckets[record.Key[1]]
+	if b == nil {
+		return false
+	}
+	l := listing{placeOf(record.Key), r.height(record.Value), r.recordDigest(record.Key, record.Value)}
+	at, found := b.find(l)
+	return found && b.listings[at] == l
+}
+
+// FloorUnder returns the least floor that has a share of the records below it, of those that any floor can have.
+func (r *Replica) FloorUnder(share float64) (floor int64) {
+	countAt, all := map[uint32]int{}, 0
+	for shard := range r.shards {
+		r.read(byte(shard))
+		for _, b := range r.shards[shard].buckets {
+			for _, l := range b.listings {
+				if l.height < math.MaxUint32 {
+					countAt[l.height]++
+					all++
+				}
+			}
+		}
+	}
+	left := share * float64(all)
+	for _, height := range slices.Sorted(maps.Keys(countAt)) {
+		if left <= 0 {
+			break
+		}
+		floor, left = int64(height)+1, left-float64(countAt[height])
+	}
+	return floor
 }
 
 // listed gives the buckets that a span touches, each with all its listings.

@@ -250,8 +250,8 @@ func (r *Replica) put(offers []Offer, pulled bool) {
 func (r *Replica) Drop(records []Record) {
 	var keys [][]byte
 	for _, record := range records {
-		if own, held := r.config.Disk.Get(record.Key); held && bytes.Equal(own, record.Value) {
-			r.change(record.Key, own, nil)
+		if r.isListed(record) {
+			r.change(record.Key, record.Value, nil)
 			keys = append(keys, record.Key)
 		}
 	}
