@@ -127,7 +127,7 @@ func TestACopyThatComesAfterItsPublicRivalIsPairedWithIt(t *testing.T) {
 		a := newAlone(t)
 		fork := a.open(a.log.Fork("victim", 10).Sign(777))
 		a.Publish(fork)
-		if a.kept(a.open(a.log.Sign(777)), true); a.EvidenceOn(entry.HeadKey(fork)) == nil {
+		if a.kept(a.open(a.log.Sign(777)), &head.Tree{N: 1000}); a.EvidenceOn(entry.HeadKey(fork)) == nil {
 			t.Error("two roots of one size are held, and not paired")
 		}
 	})

@@ -42,7 +42,7 @@ type doubt struct {
 
 // kept looks at a copy from another home, which may follow another branch, or be lost before
 // it has published what it could not judge.
-func (j *Judge) kept(h head.Head, bridged bool) {
+func (j *Judge) kept(h head.Head, to *head.Tree) {
 	j.tallyAgain(h)
 	verdict := j.Check(h.LogID(), h.Tree())
 	if verdict != ledger.Conflicting {
@@ -55,10 +55,10 @@ func (j *Judge) kept(h head.Head, bridged bool) {
 			p.Time = e.Time
 		}
 		j.publish(feed.Unresolved, p)
-	case verdict == ledger.Unresolved && !bridged:
+	case verdict == ledger.Unresolved && to == nil:
 		j.with(h.LogID(), func(*docket) { j.doubtful = append(j.doubtful, doubt{key: entry.HeadKey(h), came: time.Now()}) })
 	case verdict == ledger.Unresolved:
-		if forks, _ := j.ForkCount(h.LogID()); forks > 0 {
+		if forks, _ := j.ForkCount(h.LogID()); forks > 0 && j.Check(h.LogID(), *to) != ledger.Consistent {
 			j.with(h.LogID(), func(*docket) {
 				j.doubtful = append(j.doubtful, doubt{key: entry.HeadKey(h), came: time.Now(), ofForkedLog: h})
 			})

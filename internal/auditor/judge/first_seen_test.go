@@ -27,7 +27,7 @@ func TestAForkThatOvertakesItsEvidenceKeepsItsDate(t *testing.T) {
 			began := a.refill.began
 			a.restart() // so that its homes know of the copy
 			a.refill.began = began
-			a.kept(fork, false)
+			a.kept(fork, nil)
 		},
 	} {
 		bubble.Test(t, func(t *testing.T) {

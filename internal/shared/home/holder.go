@@ -30,8 +30,8 @@ const callLimit = 3 * time.Second
 
 // Auditor is what an auditor adds to its Holder.
 type Auditor struct {
-	// Kept is told of each head that another node has brought.
-	Kept func(h head.Head, bridged bool)
+	// Kept is told of each head that another node has brought, and of the tree that its proof leads to, if it has one.
+	Kept func(h head.Head, to *head.Tree)
 	// GivenBack is also told of those that a relay has brought without a proof.
 	GivenBack func(head.Head)
 	// Unresolved counts a log's heads that have no verdict.
@@ -52,7 +52,7 @@ type Auditor struct {
 
 func noAuditor() Auditor {
 	return Auditor{
-		Kept: func(head.Head, bool) {}, GivenBack: func(head.Head) {}, Unresolved: func(head.LogID) int { return 0 },
+		Kept: func(head.Head, *head.Tree) {}, GivenBack: func(head.Head) {}, Unresolved: func(head.LogID) int { return 0 },
 		CopyHashes: func(context.Context, string, bool) error { return nil },
 		OwesHashes: func() bool { return false }, Founder: func() bool { return false }, Copied: func() bool { return true },
 	}

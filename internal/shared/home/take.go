@@ -29,6 +29,8 @@ type checked struct {
 	vouched bool
 	// hearsay is the bridge of a record that is not.
 	hearsay encoded
+	// to is where the bridge leads, if that was checked.
+	to *head.Tree
 }
 
 // check verifies a record from another node.
@@ -64,7 +66,7 @@ func (k *Holder) check(l *layout, from string, offered replica.Record) (c checke
 	c.time = min(max(sent.time, 0), clock.Now().Unix())
 	// A bridge to a tree that this node does not know is worth only the word of its maker.
 	if !c.vouched {
-		if !k.room.isLimited() && isBridgeOf(tree, sent.Bridge) {
+		if !k.room.isLimited() && endOf(tree, sent.Bridge) != nil {
 			c.hearsay = sent.Bridge
 		}
 		return c, nil
@@ -73,15 +75,23 @@ func (k *Holder) check(l *layout, from string, offered replica.Record) (c checke
 		c.Stamp = sent.Stamp
 	}
 	// A relay makes no use of a bridge, and whoever takes it from there checks it.
-	if c.isProven() && (!k.room.isLimited() || !l.isAuditor(from)) && !isBridgeOf(tree, c.Bridge) {
+	if !c.isProven() || k.room.isLimited() && l.isAuditor(from) {
+		return c, nil
+	}
+	c.to = endOf(tree, c.Bridge)
+	if c.to == nil {
 		return c, entry.ErrWrongKey
 	}
 	return c, nil
 }
 
-func isBridgeOf(tree head.Tree, bridge encoded) bool {
+// endOf returns the larger tree of a bridge, or nil unless that is valid and has tree at one end.
+func endOf(tree head.Tree, bridge encoded) *head.Tree {
 	b, err := peer.Decode[mirror.Bridge](bridge)
-	return err == nil && len(bridge) > 1 && (b.From == tree || b.To == tree) && b.Check() == nil
+	if err != nil || len(bridge) <= 1 || b.From != tree && b.To != tree || b.Check() != nil {
+		return nil
+	}
+	return new(b.To)
 }
 
 // open verifies a checkpoint under all known keys, and under the listed ones if it can.
@@ -130,7 +140,8 @@ func (k *Holder) take(ctx context.Context, from string, records []replica.Record
 			k.noteHearsay(from, o.Key, all[i].hearsay)
 		}
 		if o.Gained && !all[i].head.IsZero() {
-			if k.Auditor.Kept(all[i].head, all[i].isProven()); !all[i].isProven() && !l.isAuditor(from) {
+			k.Auditor.Kept(all[i].head, all[i].to)
+			if !all[i].isProven() && !l.isAuditor(from) {
 				k.Auditor.GivenBack(all[i].head)
 			}
 		}
