@@ -58,6 +58,9 @@ func (q *inquiries) add(job *runner.Job, first step) {
 	i, isNew := l.join(h, subject, q.now)
 	i.jobs, l.credited = append(i.jobs, job), append(l.credited, job)
 	l.offers++
+	if !q.isBehind() {
+		l.returnCredit()
+	}
 	if isNew {
 		q.advance(l, i, first)
 	}
@@ -104,7 +107,6 @@ func (q *inquiries) keepTime(ctx context.Context) {
 	var pacer clock.Pacer
 	lastBulk := time.Now()
 	for q.filled.Wait(ctx, time.Hour) && clock.Sleep(ctx, tick) {
-		q.env.Spend(host.Turn)
 		pacer.Pace()
 		isBulk := time.Since(lastBulk) >= bulkPause
 		if isBulk {
@@ -116,7 +118,6 @@ func (q *inquiries) keepTime(ctx context.Context) {
 	}
 }
 
-// tick gives credit back, so a core with a queue gets fewer heads.
 func (q *inquiries) tick(isBulk bool) (overdue []*inquiry) {
 	part, isBehind := bulkOfLog/min(max(len(q.env.Directory.Get().Auditors()), 1), maxParts), q.isBehind()
 	q.mu.Lock()

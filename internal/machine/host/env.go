@@ -86,12 +86,8 @@ type Scratch interface {
 // Work is something that costs a processor time.
 type Work int
 
-const (
-	// Verification is the check of one head's signature.
-	Verification Work = iota
-	// Turn is only the wait for the work that came before, as at a clock.Pacer.
-	Turn
-)
+// Verification is the check of one head's signature.
+const Verification Work = iota
 
 // Spend waits for a simulated processor to do the work. Call it with no lock held.
 func (e Env) Spend(work Work) {

@@ -168,17 +168,6 @@ func (c *CPU) doPaced(item Item) {
 	}
 }
 
-func (c *CPU) spend(work host.Work) {
-	if work != host.Turn {
-		c.doPaced(Item{Kind: RoadStep})
-		return
-	}
-	c.mu.Lock()
-	free := c.free
-	c.mu.Unlock()
-	time.Sleep(time.Until(free))
-}
-
 // CPUs has each node's core.
 type CPUs map[string]*CPU
 
@@ -197,7 +186,7 @@ func (n *Network) UseCPUs(slowdown float64) CPUs {
 	}
 	n.Prepare = func(env *host.Env) {
 		cpu := all[env.Self]
-		env.Cores, env.Processor = 1, cpu.spend
+		env.Cores, env.Processor = 1, func(host.Work) { cpu.doPaced(Item{Kind: RoadStep}) }
 		env.Directory = directory.NewLive(n.Directory().WithVerifier(cpu.verifier), nil)
 		env.Store = chargedStore{env.Store, cpu}
 		env.LogClient = &http.Client{Transport: chargedTransport{env.LogClient.Transport, cpu}}

@@ -56,13 +56,7 @@ func (all Processors) Add(names []string, costs Costs) {
 // signature that it is sent, so that heads which are copied or published cost their readers too.
 func (all Processors) Prepare(env *host.Env) {
 	own := all[env.Self]
-	env.Cores, env.Processor = 1, func(work host.Work) {
-		if work == host.Turn {
-			time.Sleep(own.queue(0, 0))
-		} else {
-			time.Sleep(own.queue(1, 0))
-		}
-	}
+	env.Cores, env.Processor = 1, func(host.Work) { time.Sleep(own.queue(1, 0)) }
 	env.Net = charging{env.Net, own, all}
 }
 
