@@ -80,6 +80,20 @@ The fourth column's waits are four usual delays, and the third's two. No hand-in
 - That a steady overload would show these loops. With 24 relays and 6 auditors on four cores at twice their capacity, the old code failed none of 7,773 parcels in one run, and its epochs took 4% of the busiest relay's CPU. So the walk over waiting heads was left as it is.
 - That a slow custodian need not count as down for anything. A wiped owner on a narrow link then went on fetching from it, and starved the pieces that were given back: K85's test failed in 2 runs of 12. Such a custodian is still not fetched from.
 
+## On real processes
+
+These cuts showed no gain when every node was starved alike. 24 relays and 6 auditors got 400 hand-ins a second for 50 s on four cores. For 25 s of that, busy loops left them about a tenth of the cores.
+
+| Without the table and custody's cuts; with them | Acknowledged | Within 2 s | Parcels that failed |
+|---|---|---|---|
+| Before the door's and the homes' loops were cut | 93%; **78%** | 33%; 25% | 514; 446 |
+| After | 99.95%; 100% | 50%; 52% | 453; 203 |
+| After, again | 99.94%; 99.89% | 48%; 48% | 466; 369 |
+
+In the first pair the rig was up to half a second late in the worse run, and 50 ms in the other. That pair was not repeated with a report, so a cost of the longer wait at the old door is not ruled out.
+In all of them about half of the hand-ins got no answer at all from their first relay, and no lease lapsed. The simulation agrees: after 30 s on an eighth of each core, relays recover in the same time with and without.
+So the cuts are for peers that are slower than their callers. The other loops decide what happens when all are short of CPU.
+
 ## The lease stays a call of its own
 
 The heartbeat was to renew it. But a beat goes to seven neighbours, and only from relays that have clients, while a lease is held with up to 22. And the renewal also frees parcels and lists what the custodian holds.
