@@ -52,7 +52,7 @@ The 20 and 30 s after which a node reports a `problem` or calls itself adrift ju
 ## Custody
 
 One of 24 relays gets 50 heads a second for two minutes, and no receipt. In the last 90 s its custodians are slow. A cell has how often epochs sent each head to each custodian,
-and the share of those 90 s' hand-ins that were acknowledged. Each column adds one cut, and has one run on the simulated clock. The random delays vary by about a third between runs.
+and the share of those 90 s' hand-ins that were acknowledged. Each column adds one cut, and has one run on the simulated clock. In 20 runs of the last column, the third row gave 2.0 to 2.8, and the ninth 1.1 to 1.7.
 
 | Custodians take | Before | Copies count until gone | Waits follow the pace | Move back only to the steady; wait longer | Each substitute gets its time |
 |---|---|---|---|---|---|
@@ -103,4 +103,6 @@ Each epoch's share already stands in for every other renewal, so one call for ea
 
 - An owner takes custodians that are all slower than 1.5 s for its own slow uplink. After four minutes of that it loses its lease, and its heirs add work.
 - A peer whose first late answer takes over 5 s, with nothing else on the way, is gone until that answer comes.
+- After a simulated overload (`-surge-on long-slices -surge 2x60,0.67x40`), greetings and pulls took 31% of a relay's CPU for the 40 s that were left. Acknowledgements and receipts did not suffer. A trace found no lost holder.
+  Relays were handing back the copies that they had taken for slow ones. By reading, two that each have the other's copies wake each other's link every 50 ms. To allow one such wake-up a second was not tried.
 - Ten silent seconds still end a connection, by the real clock.
