@@ -34,6 +34,8 @@ const Timely = 2 * time.Second
 type Tally struct {
 	Offered, Timely, Acknowledged int
 	Tries, Retries, Unanswered    int
+	// Slowest is the longest that one of those that were due took to be acknowledged.
+	Slowest time.Duration
 }
 
 // Clients are like the rig's: they come at random whether or not earlier ones were answered,
@@ -97,7 +99,10 @@ func (c *Clients) Between(from, to time.Time) (sum Tally) {
 }
 
 func (t Tally) plus(u Tally) Tally {
-	return Tally{t.Offered + u.Offered, t.Timely + u.Timely, t.Acknowledged + u.Acknowledged, t.Tries + u.Tries, t.Retries + u.Retries, t.Unanswered + u.Unanswered}
+	return Tally{
+		t.Offered + u.Offered, t.Timely + u.Timely, t.Acknowledged + u.Acknowledged,
+		t.Tries + u.Tries, t.Retries + u.Retries, t.Unanswered + u.Unanswered, max(t.Slowest, u.Slowest),
+	}
 }
 
 func (c *Clients) count(at time.Time, more Tally) {
@@ -132,6 +137,7 @@ func (c *Clients) handIn(random *rand.Rand) {
 		}
 	}
 	c.count(time.Now(), Tally{Acknowledged: 1})
+	c.count(due, Tally{Slowest: time.Since(due)})
 	if time.Since(due) <= Timely {
 		c.count(due, Tally{Timely: 1})
 	}

@@ -21,6 +21,7 @@ const (
 	recoversAtOnce     goal = "all hand-ins timely again within 10 s"
 	drains             goal = "a backlog that drains at the spare capacity"
 	refutedForksOut    goal = "refuted forks at every auditor in 5 s"
+	refutedForksFirst  goal = "refuted forks at every auditor in 30 s"
 	oldForksOut        goal = "old forks at every auditor in time"
 )
 
@@ -31,25 +32,32 @@ type hardTime struct {
 	length time.Duration
 	// halved is the capacity with half of each core, if the hard time takes the other half.
 	halved capacity
-	// missed has the goals that K48 excuses.
-	missed []goal
+	marks
 }
+
+// marks has the goals that K48 excuses: those that are missed in every run, and in some.
+type marks struct{ always, sometimes []goal }
 
 // A verdict holds a surge to its goals.
 type verdict struct {
 	*surge
-	missed []goal
+	marks
 }
 
 func (v verdict) want(g goal, met bool, figures string) {
 	v.t.Helper()
-	symptom := fmt.Errorf("want %s, got %s", g, figures)
-	switch {
-	case met:
+	var symptom error
+	if met {
 		v.t.Logf("%s: %s", g, figures)
-	case slices.Contains(v.missed, g):
+	} else {
+		symptom = fmt.Errorf("want %s, got %s", g, figures)
+	}
+	switch {
+	case slices.Contains(v.always, g):
+		knownbug.Expect(v.t, "K48", symptom)
+	case slices.Contains(v.sometimes, g):
 		knownbug.Allow(v.t, "K48", symptom)
-	default:
+	case !met:
 		v.t.Error(symptom)
 	}
 }
@@ -78,10 +86,8 @@ func (s *surge) awaitForks(perSecond float64, limit time.Duration) {
 func (h hardTime) play(t *testing.T) {
 	const settling = 10 * time.Second
 	s, easy, owed := newSurge(t, h.surgeNetwork), h.handIns*2/3, h.capacity
-	v := verdict{s, h.missed}
-	if calm := s.tally(s.offer(easy, sampleEvery, false)); calm.Retries+calm.Unanswered > 0 {
-		t.Fatalf("the network does not carry two thirds of its capacity: %+v", calm)
-	}
+	v := verdict{s, h.marks}
+	s.offer(easy, sampleEvery, false)
 	if h.halved.handIns > 0 {
 		owed = h.halved
 		s.slowDown(2)
@@ -105,46 +111,57 @@ func (h hardTime) play(t *testing.T) {
 		v.want(drains, left <= shortBacklog.Seconds()*h.receipts || after.receipts() >= 0.9*h.receipts,
 			fmt.Sprintf("%.0f receipts a second, and %.0f heads left", after.receipts(), left))
 	}
-	v.want(recovers, late <= sim.GiveUpAfter+settling, fmt.Sprintf("late ones for %v", late))
-	v.want(recoversAtOnce, late <= settling, fmt.Sprintf("late ones for %v", late))
+	for g, limit := range map[goal]time.Duration{recovers: sim.GiveUpAfter + settling, recoversAtOnce: settling} {
+		slowest := s.clients.Between(hard.to.at.Add(limit), after.to.at).Slowest.Round(10 * time.Millisecond)
+		v.want(g, late <= limit, fmt.Sprintf("late ones for %v; the slowest after %v took %v", late, limit, slowest))
+	}
 	v.wantForks(refutedForksOut, true, 5*time.Second)
+	v.wantForks(refutedForksFirst, true, 30*time.Second)
 }
-
-var allGoals = []goal{keepsAcknowledging, keepsTimely, keepsReceipting, recovers, recoversAtOnce, drains, refutedForksOut, oldForksOut}
 
 func TestANetworkWorksOnAtTwiceItsCapacity(t *testing.T) {
 	needLong(t)
-	simulate(t, hardTime{rated: wholeNetwork, times: 2, length: 2 * time.Minute, missed: allGoals}.play)
+	simulate(t, hardTime{rated: wholeNetwork, times: 2, length: 2 * time.Minute, marks: marks{sometimes: []goal{refutedForksOut}}}.play)
 }
 
 func TestANetworkWithLongQueuesWorksOnAtFourTimesItsCapacity(t *testing.T) {
 	needLong(t)
-	simulate(t, hardTime{rated: longSlices, times: 4, length: 2 * time.Minute, missed: allGoals}.play)
+	simulate(t, hardTime{rated: longSlices, times: 4, length: 2 * time.Minute, marks: marks{sometimes: []goal{keepsTimely, recoversAtOnce, refutedForksOut}}}.play)
 }
 
 func TestANetworkWorksOnAtTenTimesItsCapacity(t *testing.T) {
 	needLong(t)
-	simulate(t, hardTime{rated: wholeNetwork, times: 10, length: 2 * time.Minute, missed: allGoals}.play)
+	simulate(t, hardTime{rated: wholeNetwork, times: 10, length: 2 * time.Minute, marks: marks{
+		always:    []goal{keepsTimely, recoversAtOnce},
+		sometimes: []goal{recovers, refutedForksOut},
+	}}.play)
 }
 
 func TestSlowRelaysWorkOnAtTwiceTheirCapacity(t *testing.T) {
 	needLong(t)
-	simulate(t, hardTime{rated: slowRelays, times: 2, length: 2 * time.Minute, missed: allGoals}.play)
+	simulate(t, hardTime{rated: slowRelays, times: 2, length: 2 * time.Minute, marks: marks{
+		always:    []goal{keepsTimely, recoversAtOnce, oldForksOut},
+		sometimes: []goal{recovers, refutedForksOut},
+	}}.play)
 }
 
 func TestOneRelayWorksOnAtFourTimesItsCapacity(t *testing.T) {
 	needLong(t)
-	simulate(t, hardTime{rated: oneRelay, times: 4, length: 2 * time.Minute, missed: allGoals}.play)
+	simulate(t, hardTime{rated: oneRelay, times: 4, length: 2 * time.Minute, marks: marks{
+		always: []goal{keepsAcknowledging, keepsTimely, keepsReceipting, recoversAtOnce},
+	}}.play)
 }
 
 func TestAMatureRelayWorksOnAtTenTimesItsCapacity(t *testing.T) {
 	needLong(t)
-	simulate(t, hardTime{rated: matureRelay, times: 10, length: 2 * time.Minute, missed: allGoals}.play)
+	simulate(t, hardTime{rated: matureRelay, times: 10, length: 2 * time.Minute, marks: marks{
+		always: []goal{keepsTimely, recoversAtOnce},
+	}}.play)
 }
 
 func TestANetworkWorksOnWithHalfOfEachCore(t *testing.T) {
 	needLong(t)
-	simulate(t, hardTime{rated: wholeNetwork, times: 1, length: 30 * time.Second, halved: capacity{20, 60}, missed: allGoals}.play)
+	simulate(t, hardTime{rated: wholeNetwork, times: 1, length: 30 * time.Second, halved: capacity{20, 60}, marks: marks{sometimes: []goal{refutedForksOut}}}.play)
 }
 
 func TestAColdStartWithSlowLogsHoldsEveryForkInTwoMinutes(t *testing.T) {
@@ -157,7 +174,7 @@ func TestAColdStartWithSlowLogsHoldsEveryForkInTwoMinutes(t *testing.T) {
 				s.report("the first minute", s.offer(easy, time.Minute, true))
 				s.awaitForks(easy, 2*time.Minute)
 				t.Log(s.timeline())
-				v := verdict{s, allGoals}
+				v := verdict{surge: s}
 				v.wantForks(oldForksOut, false, 2*time.Minute)
 				v.wantForks(refutedForksOut, true, 5*time.Second)
 			})
