@@ -75,16 +75,33 @@ Acknowledgements can pass the capacity because a relay takes three minutes of it
 
 | Case | Acknowledged | Timely | Receipts | Late afterwards | Worst refuted fork | Worst old fork |
 |---|---|---|---|---|---|---|
-TABLE
+| Twice the capacity | 200% | 200% | 125% | none | 3.6 to 4.3 s | 93 to 154 s |
+| Four times, with long slices | 332 to 348% | **64 to 83%** | 127 to 131% | 4 s | **6.9 to 7.4 s** | |
+| Ten times | 369 to 377% | **40 to 42%** | 138% | **25 to 31 s** | **5.2 to 5.4 s** | |
+| Half of each core for 30 s; shares of what half carries | 260% | 230% | 124% | none | **5.8 to 7.5 s** | 29 to 50 s |
+| Slow relays, twice | 148% | **21%** | 169% | **18 to 47 s** | 4.6 to **5.2 s** | **lost** |
+| One relay, four times | **72%** | **21%** | **72%** | **20 to 24 s** | 2.0 to 2.3 s | |
+| One mature relay, ten times | 115% | **63%** | | **21 s** | 0.9 to 1.1 s | |
 
 - **Timely acknowledgements and recovery** are missed where clients are turned away. Their later rounds then take most of the places, and go on for 30 s.
 - **Slow relays lose 13 to 18 of 32 old forks,** which were handed in once and got `retry`. Receipts run for five minutes after the backlog is empty, so the queue of unread heads was probably full. That was not checked.
 - **One relay at four times its capacity** spends 40% of its core on reading and answering requests, three quarters of them with `retry`. On real sockets the porch would reset those.
-- With logs that allow five requests a second, or answer in 2 s, every fork of a cold start was held in LOGS.
+- With logs that allow five requests a second, or answer in 2 s, every fork of a cold start was held within 6.1 s.
 
 ## Ceilings at 480 nodes
 
-CEILINGS
+One network of 400 relays and 80 auditors, with four logs and two hours of almanac, is counted for 3 s as it is, and for 3 s with old heads that no page has.
+Its start takes 80 of the test's 180 s of CPU, so two networks would cost half as much again. The counts include idle work, and checks are those of heads.
+
+| For each hand-in | Frames | Syncs | Checks |
+|---|---|---|---|
+| Mature, at 11,000 a second, three runs | 1.74 to 1.83 | 0.12 to 0.13 | 0.10 |
+| Its ceilings | 2.1 | 0.15 | 0.13 |
+| Cold, at 1,100 a second, three runs | 51 to 52 | 6.7 | 30 to 34 |
+| Its ceilings | 60 | 7.7 | 39 |
+
+Most mature frames do not grow with the load: a relay has about 29 ends of heartbeats and 24 of leases a second. The cold counts are high since batches are small at that rate.
+A simulated second at 11,000 would take about a minute.
 
 ## What it cannot show
 
