@@ -40,25 +40,41 @@ type queuedSocket struct {
 func (*queuedSocket) state() socketState { return socketState{silent: 2 * maxWait} }
 func (s *queuedSocket) Close() error     { s.closed = true; return nil }
 
+// forkAtAFullPort brings a fork to a listener that has no room. It returns how many bytes are unread, and whether the connection is closed.
+func forkAtAFullPort(p *porch) (unread int, closed bool) {
+	const limit = 64
+	request := bytes.NewReader(requestOf(api.PollinatePath, "", noteLog.Fork("victim", 100).Sign(200).Note))
+	near, _ := net.Pipe()
+	victim := &queuedSocket{lateSocket: lateSocket{recording{Conn: near, sent: request}}}
+	ln := newListener(&waitingClients{pipes{from: client}, limit, victim}, limit, nil, func() {})
+	ln.porch = p
+	for range limit + 1 {
+		must.Get(ln.Accept())
+	}
+	return request.Len(), victim.closed
+}
+
 func TestARelayFarPastItsCapacityReadsAForkBeforeItHangsUp(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		const limit = 64
-		request := bytes.NewReader(requestOf(api.PollinatePath, "", noteLog.Fork("victim", 100).Sign(200).Note))
-		near, _ := net.Pipe()
-		victim := &queuedSocket{lateSocket: lateSocket{recording{Conn: near, sent: request}}}
-		ln := newListener(&waitingClients{pipes{from: client}, limit, victim}, limit, nil, func() {})
 		backend := newFakeBackend()
 		backend.full.Store(true)
 		f := newFront(t.Context(), Config{Backend: backend})
-		ln.porch = f.porch
 		startWorker(t, f.desk.late, lateParts)
-		for range limit + 1 {
-			must.Get(ln.Accept())
-		}
-		if !victim.closed || request.Len() > 0 {
-			t.Errorf("the connection that brought a fork has %d bytes unread, and is closed: %v", request.Len(), victim.closed)
+		if unread, closed := forkAtAFullPort(f.porch); !closed || unread > 0 {
+			t.Errorf("the connection that brought a fork has %d bytes unread, and is closed: %v", unread, closed)
 		}
 		backend.wantCalls(t, "Mix 200")
+	})
+}
+
+// Serve gives a TLS listener no porch.
+func TestARelayWithTLSReadsAForkBeforeItHangsUp(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		var symptom error
+		if unread, closed := forkAtAFullPort(nil); closed && unread > 0 {
+			symptom = errors.New("the connection that brought a fork is closed unread")
+		}
+		knownbug.Expect(t, "K181", symptom)
 	})
 }
 

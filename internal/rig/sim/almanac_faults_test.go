@@ -3,12 +3,14 @@ package sim_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/host"
+	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/relay/intake"
@@ -312,6 +314,22 @@ func TestNoHeadIsAcknowledgedOnTheWordOfHoldersWithADamagedPage(t *testing.T) {
 	})
 }
 
+func TestNoHeadIsAcknowledgedFromAPageThatIsDamagedBetweenTwoScrubs(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w, _, heads := pagedWorld(t, 8, simlog.Tiles)
+		w.untilAllHaveThePage(heads[0])
+		time.Sleep(time.Minute)
+		for _, name := range w.relays[1:] {
+			w.damagePages(name)
+		}
+		var symptom error
+		if time.Sleep(3 * time.Second); w.isAnsweredFromAPage(w.relays[0], heads[0]) && len(w.pageHolders(heads[0], w.relays)) < 3 {
+			symptom = errors.New("a page with one intact copy counts")
+		}
+		knownbug.Allow(t, "K171", symptom) // The holders may happen to scrub meanwhile.
+	})
+}
+
 func TestARelayThatStartsWithADamagedPageNeverVouchesForIt(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		w, _, heads := pagedWorld(t, 3, simlog.Tiles)
@@ -372,5 +390,18 @@ func TestAHolderThatIsWipedWithAllAuditorsGetsItsPages(t *testing.T) {
 		w.Within(3*time.Minute, "the auditors are ready", sim.Every(w.auditors, func(name string) bool { return w.Status(name).Ready }))
 		w.wipe(holder)
 		w.wantPageOnceReady(holder, heads[0])
+	})
+}
+
+// The tests with liars mean little if a boast is never believed. Three relays have no margin for one.
+func TestALiarsBoastIsTakenForACopy(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w, _, heads := pagedWorld(t, 3, simlog.Tiles)
+		liar := w.TwoFaced(w.relays[2])
+		if time.Sleep(5 * time.Second); w.isAnsweredFromAPage(w.relays[0], heads[0]) {
+			t.Fatal("the page counts before the liar claims it")
+		}
+		liar.HoldsAll.Store(true)
+		w.Within(time.Minute, "the boast is believed", func() bool { return w.isAnsweredFromAPage(w.relays[0], heads[0]) })
 	})
 }

@@ -86,7 +86,11 @@ func (h *history) event() {
 	time.Sleep(time.Duration(h.random.Int64N(int64(2 * time.Second))))
 }
 
-func TestFoldingLosesNoFork(t *testing.T) {
+func TestFoldingLosesNoFork(t *testing.T)          { foldAndFork(t, false) }
+func TestFoldingIntoPagesLosesNoFork(t *testing.T) { foldAndFork(t, true) }
+
+// With pages, a folded head is still found, so only a history without them shows that heads were folded.
+func foldAndFork(t *testing.T, withPages bool) {
 	seeds := 4
 	if long() {
 		seeds = 60
@@ -99,7 +103,9 @@ func TestFoldingLosesNoFork(t *testing.T) {
 				h.log = simlog.New(simlog.Config{Origin: "example.com/log", API: kind, Seed: seed, Size: 3000 + h.random.Int64N(1e5)})
 				h.first, h.asked = h.log.Size(), map[int64]bool{}
 				h.world = newWorld(t, 4, 4, directory.Timing{Window: shortWindow}, sim.Log{Log: h.log})
-				h.Prepare = func(env *host.Env) { env.Pages = noRoom{blobs.In(env.Store)} } // Pages would keep the heads that are folded.
+				if !withPages {
+					h.Prepare = func(env *host.Env) { env.Pages = noRoom{blobs.In(env.Store)} }
+				}
 				h.startBusy()
 				for range 30 {
 					h.event()
@@ -123,7 +129,7 @@ func TestFoldingLosesNoFork(t *testing.T) {
 						h.exposed(time.Minute, signed)
 					}
 				}
-				if t.Logf("%d heads, %d folded, %d provable forks", len(h.heads), len(folded), provable); provable == 0 || len(folded) == 0 {
+				if t.Logf("%d heads, %d folded, %d provable forks", len(h.heads), len(folded), provable); provable == 0 || len(folded) == 0 && !withPages {
 					t.Error("this history tests nothing")
 				}
 			})

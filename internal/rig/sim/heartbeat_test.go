@@ -78,9 +78,9 @@ func TestAPublicHeadThatNeighboursHaveLostIsSealedAndGoesUp(t *testing.T) {
 			w.wipe(name)
 		}
 		w.Within(time.Minute, "the others are back", sim.Every(w.relays[1:], func(name string) bool { return w.Node(name).Relay.Ready() }))
-		receipts := w.counted(door, "treepollen_mix_receipts_total")
-		if got := w.HandIn(door, w.NewClient(), heads[0]).Status; got != api.Durable {
-			t.Fatalf("it gets %q", got)
+		receipts, mixed := w.counted(door, "treepollen_mix_receipts_total"), w.mixed(door)
+		if got := w.HandIn(door, w.NewClient(), heads[0]).Status; got != api.Durable || w.mixed(door) == mixed {
+			t.Fatalf("it gets %q, and %v heads are mixed", got, w.mixed(door)-mixed)
 		}
 		w.Within(time.Minute, "it has a receipt", func() bool { return w.counted(door, "treepollen_mix_receipts_total") > receipts })
 	})

@@ -165,10 +165,10 @@ func TestASilentLossIsCountedForTwoSecondsAtMost(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			for offset := range time.Duration(10) {
+			for offset := time.Duration(0); offset < Period; offset += Period / 10 {
 				simulate(t, 12, 0, func(n *testNet) {
 					n.serveClients(10)
-					n.always(true, Period+offset*Period/10)
+					n.always(true, Period+offset)
 					lose(n, n.ring()[2:])
 					time.Sleep(wordLife)
 					if n.always(false, time.Minute); n.confirms(page) || n.of(door).HasCopies(page) {
@@ -186,6 +186,34 @@ func TestAClosedConnectionVoidsAWordAtOnce(t *testing.T) {
 		n.always(true, Period)
 		n.Crash(n.ring()[0])
 		n.always(false, Period)
+	})
+}
+
+func TestARelayThatAnEditionDropsCountsNoLonger(t *testing.T) {
+	simulate(t, 5, 0, func(n *testNet) {
+		n.serveClients(10)
+		n.always(true, Period)
+		dropped := n.ring()[0]
+		next := n.Amend(func(spec *directory.Spec) {
+			spec.Nodes = slices.DeleteFunc(spec.Nodes, func(node directory.Node) bool { return node.Name == dropped })
+		})
+		if err := n.of(door).env.Directory.Offer(next.Bytes()); err != nil {
+			t.Fatal(err)
+		}
+		n.always(false, Period)
+	})
+}
+
+// The calls are still open when the round ends, so nothing else has voided the old words.
+func TestCustodyFreesNothingOnWordsFromBeforeAFailedRound(t *testing.T) {
+	simulate(t, 3, 0, func(n *testNet) {
+		if !n.confirms(page) || !n.of(door).HasCopies(page) {
+			t.Fatal("it has no copies to begin with")
+		}
+		n.silence(n.ring()...)
+		if n.confirms(page) || n.of(door).HasCopies(page) {
+			t.Error("silent neighbours still count")
+		}
 	})
 }
 
