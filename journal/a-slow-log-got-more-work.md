@@ -40,5 +40,7 @@ One guess was wrong: evidence does not share a queue with unresolved heads. It g
 
 ## Open
 
+[A later change](heads-that-wait-for-their-log.md) replaced the places and the queue for requests.
+
 Cause 4 stays: "held" must not wait for the log, so each late head still goes to every auditor once. Only the places for each log bound that.
 Relays also spend a tenth of their CPU on tours and on comparing evidence during such runs.

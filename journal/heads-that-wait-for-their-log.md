@@ -36,6 +36,9 @@ Two minutes of waiting would be allowed, but a relay offers its head again after
 **Bulks** send the same heads in fewer blocks and deposits. In `honest-logs` at 520 hand-ins a second on four cores, syncs for a hand-in fell from 1.75 to 1.34 and frames from 16.4 to 14.6, in one pair of runs.
 No gain in CPU showed: over three pairs at the edge of the capacity, the host's speed decided which run fell behind, and the worst run was of the new code.
 
+Nor did a gain show with twelve auditors and six logs that allow each 10 requests a second, at 350 hand-ins a second. Auditors used about 2.4 cores before and after, held 24,000 unresolved heads each, and stayed under 230 MiB.
+An unresolved head costs another auditor about 60 µs there, with its later removal. At 6,400 a second that is nearer 0.4 of a core than the quarter that was hoped for.
+
 **Credit with the tick** (c810c3de) let every head hold its credit for one pass through the core's queue. It halved the worst fork in an early model whose queues were too long, and I built it on that evidence.
 With twelve auditors on one real core, receipts were 1,470 a second without any of this, 1,460 with the line and 1,490 with the tick as well, in one run each. At the edge of the capacity, more heads seemed to queue with it.
 The road's worker already gives way to all other work, so it is gone.

@@ -56,6 +56,14 @@ One unchanged run at 350 went on for ten minutes after its load should have ende
 
 **No test shows the overload.** The simulated clock charges nothing for CPU, and a run on real cores depends on their speed.
 
+## After the overload's loops were cut
+
+The same network at 350 hand-ins a second, with the rig on the same cores. On five cores one run passed, with a worst fork of 7.5 s; receipts stopped for about 5 s after the edition.
+On three, which carry that load before the edition, they nearly stop for 10 to 25 s, and then stay at or below what comes in. So the bug is still there.
+
+Pulls again stood in line for an auditor's lock, a hundred at a time, with pushes behind them. Letting only one pull into that line left backlogs of 16,400 and 14,200 heads half a minute after the edition, against 16,100 and 27,300. The stop stayed, so it was not kept.
+Hundreds of heads also waited at a joining auditor for a poll, and may be the unresolved ones of those runs: nothing keeps heads from a home whose mirror has not begun.
+
 ## Leads
 
 - After the edition, relays' pulls take a quarter of their CPU, and auditors fall from 0.9 of a core to 0.4. The kernel then shares the cores evenly among 40 processes, which starves the auditors. Nodes with their own cores may behave quite differently.
