@@ -24,6 +24,8 @@ var (
 	secondRelease = &release{commit: "d59e502"}
 	lastRelease   = &release{commit: "a584703"}
 	releases      = []*release{firstRelease, secondRelease, lastRelease}
+	// pagedRelease is the last that placed pages at a few relays.
+	pagedRelease = &release{commit: "f30f5db8"}
 )
 
 func withReleases(t *testing.T) {
@@ -60,7 +62,7 @@ func (r *release) program(t *testing.T) string {
 }
 
 func removeReleases() {
-	for _, r := range releases {
+	for _, r := range append(releases, pagedRelease) {
 		must.Do(os.RemoveAll(r.source))
 	}
 }
