@@ -131,7 +131,7 @@ func (s *settler) review() {
 func markHeld[V any](s *settler, waiting map[Key]V) bool {
 	var held []Key
 	for key := range waiting {
-		if s.Heartbeat.HasCopies(key.Short()) {
+		if s.Heartbeat.HadCopies(key.Short()) {
 			held = append(held, key)
 			delete(waiting, key)
 		} else if !s.Heartbeat.Vouches(key.Short()) {

@@ -20,6 +20,12 @@ func (h *Heartbeat) HasCopies(key Key) bool {
 	return h.isHeld(key, 0, func(n *neighbour) bool { return n.heard >= h.lacking })
 }
 
+// HadCopies reports whether a key is here, and enough neighbours vouched for it when they were last heard.
+// Unlike HasCopies it depends on no hand-in, so no flood of those can hold it back.
+func (h *Heartbeat) HadCopies(key Key) bool {
+	return h.isHeld(key, 0, func(*neighbour) bool { return true })
+}
+
 // Holders gives the neighbours that vouched for a key when they were last heard.
 func (h *Heartbeat) Holders(key Key) (nodes []directory.Node) {
 	r := h.ring()
