@@ -27,6 +27,8 @@ const (
 	roundLimit, callLimit = 1500 * time.Millisecond, 3 * time.Second
 	// widenedFor is how long rounds go on asking those that Widen has added.
 	widenedFor = time.Minute
+	// A neighbour that has more is called again at once for the length of a whole list, and then only once a beat.
+	callsPerList = MaxKeys / keysPerAnswer
 )
 
 // A neighbour has one call at a time. It needs Heartbeat.mu.
@@ -35,6 +37,8 @@ type neighbour struct {
 	holding
 	cursor  Cursor
 	hasMore bool
+	// reading bounds the calls for the rest of its list, since a liar's has no end.
+	reading *rate.Limiter
 	// Its word is the answer to a question that was put at asked, in the round heard. Without conn it is void.
 	asked time.Time
 	heard uint64
@@ -157,7 +161,7 @@ func (h *Heartbeat) choose() {
 		}
 		n := h.neighbours[node.Name]
 		if n == nil {
-			n = &neighbour{name: node.Name}
+			n = &neighbour{name: node.Name, reading: rate.NewLimiter(rate.Every(Period), callsPerList)}
 			h.neighbours[n.name] = n
 		}
 		if !n.calling.IsZero() && now.Sub(n.calling) >= lateAfter {
@@ -210,7 +214,7 @@ func (h *Heartbeat) call(ctx context.Context, n *neighbour, round uint64) {
 		return
 	}
 	n.asked, n.heard, n.conn, n.answeredIn, n.down = asked, round, conn, h.latest, time.Time{}
-	n.hasMore = a.More && (a.Reset || n.keys > before)
+	n.hasMore = a.More && (a.Reset || n.keys > before) && n.reading.Allow()
 	if n.hasMore { // Resting as long as the call took leaves half of a slow link free.
 		n.moreAt = time.Now().Add(time.Since(asked))
 	}
