@@ -22,6 +22,9 @@ var (
 	ErrUnanswered = errors.New("a relay that may have the page does not answer")
 )
 
+// A relay whose answer has taken slowAfter is asked last for slowTime. Pages are fetched one by one, so it would hold up all others.
+const slowAfter, slowTime = time.Second, 10 * time.Minute
+
 // SpotOf decides which relays are the first to get the pages of a range. That spreads the work of passing them on.
 func SpotOf(log head.LogID, r Range) home.Spot {
 	return home.SpotNamed(log, append(kv.Uint(r.Index), byte(r.Level)))
@@ -31,7 +34,8 @@ func SpotOf(log head.LogID, r Range) home.Spot {
 type Fetcher struct {
 	Net      peer.Caller
 	ShunTime time.Duration
-	shunned  sync.Map
+	// These have the time until which each relay is passed by, or asked last.
+	shunned, slow sync.Map
 
 	mu        sync.Mutex
 	directory *directory.Directory
@@ -68,8 +72,10 @@ func (f *Fetcher) Sources(d *directory.Directory, log head.LogID, r Range) []str
 func (f *Fetcher) Shun(name string) { f.shunned.Store(name, time.Now().Add(f.ShunTime)) }
 
 // Shuns reports whether it is to be passed by.
-func (f *Fetcher) Shuns(name string) bool {
-	stored, _ := f.shunned.Load(name)
+func (f *Fetcher) Shuns(name string) bool { return lasts(&f.shunned, name) }
+
+func lasts(ends *sync.Map, name string) bool {
+	stored, _ := ends.Load(name)
 	until, _ := stored.(time.Time)
 	return time.Now().Before(until)
 }
@@ -80,14 +86,18 @@ func (f *Fetcher) Pardon() { f.shunned.Clear() }
 // Fetch returns a page from the first of some relays that has it. The error is ErrNowhere or ErrUnanswered.
 func (f *Fetcher) Fetch(ctx context.Context, p Page, relays []string) ([]byte, error) {
 	failure := ErrNowhere
-	for _, name := range relays {
+	for _, name := range f.slowLast(relays) {
 		if f.Shuns(name) {
 			failure = ErrUnanswered
 			continue
 		}
+		began := time.Now()
 		call, cancel := context.WithTimeout(peer.Brief(ctx), TimeFor(int(p.Bytes)))
 		data, err := Get.Call(call, f.Net, name, p.Digest)
 		cancel()
+		if time.Since(began) >= slowAfter {
+			f.slow.Store(name, time.Now().Add(slowTime))
+		}
 		if err == nil && sha256.Sum256(data) == p.Digest {
 			return data, nil
 		}
@@ -97,4 +107,16 @@ func (f *Fetcher) Fetch(ctx context.Context, p Page, relays []string) ([]byte, e
 		}
 	}
 	return nil, failure
+}
+
+func (f *Fetcher) slowLast(relays []string) []string {
+	var quick, slow []string
+	for _, name := range relays {
+		if lasts(&f.slow, name) {
+			slow = append(slow, name)
+		} else {
+			quick = append(quick, name)
+		}
+	}
+	return append(quick, slow...)
 }
