@@ -15,6 +15,8 @@ const (
 	acknowledgedWork = 3 * time.Minute
 	// It promises nothing that would keep its oldest head, or the new one, in line for longestWait with a crowd and a road.
 	longestWait = 6 * time.Minute
+	// Within that, a longer backlog, as after an outage, still lets in one part in trickleShare of the pace.
+	trickleShare = 3
 	// However slow the road has been, there is room for leastRoom heads, which fits the largest hand-in.
 	leastRoom = 600
 	// Those of an outage, or without a crowd, are taken to leave at leastPace a second.
@@ -27,14 +29,21 @@ const (
 // acknowledges reports whether the road has room for a client's heads. It sees no head, so it shows nothing of one.
 // A head that conflicts with the mirror needs no room.
 func acknowledges(load mix.Load, isBulk bool) bool {
-	longest := max(load.Pace, leastPace) * (longestWait - load.Oldest).Seconds()
-	inTime := fits(load.Waiting+load.Uncrowded, 0, longest, isBulk)
-	return inTime && (load.Outage || fits(load.Waiting, load.WaitingBulk, load.Pace*acknowledgedWork.Seconds(), isBulk))
+	return isInTime(load, isBulk) && (load.Outage || fits(load.Waiting, load.WaitingBulk, load.Pace*acknowledgedWork.Seconds(), isBulk))
+}
+
+// trickles reports whether a client's heads may be among the few that a longer backlog lets in.
+func trickles(load mix.Load, isBulk bool) bool {
+	return !isBulk && isInTime(load, false) && float64(load.Waiting) < load.Pace*longestWait.Seconds()
+}
+
+func isInTime(load mix.Load, isBulk bool) bool {
+	return fits(load.Waiting+load.Uncrowded, 0, max(load.Pace, leastPace)*(longestWait-load.Oldest).Seconds(), isBulk)
 }
 
 // keeps reports whether there is room for a client's heads that got "retry" unread. They fill only what acknowledged heads leave.
 func keeps(load mix.Load, isBulk bool) bool {
-	return acknowledges(load, isBulk) && fits(load.Waiting+load.Spare, load.WaitingBulk+load.SpareBulk, load.Pace*acknowledgedWork.Seconds(), isBulk)
+	return fits(load.Waiting+load.Spare, load.WaitingBulk+load.SpareBulk, load.Pace*acknowledgedWork.Seconds(), isBulk)
 }
 
 // fits reports whether a client may add to so many heads, of which some are bulk.
@@ -55,13 +64,29 @@ func retryAfter(load mix.Load) time.Duration {
 }
 
 // Takes implements intake.Backend.
-func (r *Relay) Takes(client netip.Addr) bool { return acknowledges(r.load(), r.isBulk(client, 0)) }
+func (r *Relay) Takes(client netip.Addr) bool { return r.takes(0, r.isBulk(client, 0)) }
 
 // Keeps implements intake.Backend.
 func (r *Relay) Keeps(client netip.Addr) bool { return keeps(r.load(), r.isBulk(client, 0)) }
 
 // RetryAfter implements intake.Backend.
 func (r *Relay) RetryAfter() time.Duration { return retryAfter(r.load()) }
+
+// takes decides whether so many heads may be acknowledged, and charges them to the trickle if they need it.
+func (r *Relay) takes(heads int, isBulk bool) bool {
+	load := r.load()
+	if acknowledges(load, isBulk) {
+		return true
+	}
+	now, due := time.Now(), r.trickleDue.Load()
+	if !trickles(load, isBulk) || due != nil && !now.After(*due) {
+		return false
+	}
+	if heads > 0 {
+		r.trickleDue.Store(new(now.Add(time.Duration(float64(trickleShare*heads) / max(load.Pace, 1) * float64(time.Second)))))
+	}
+	return true
+}
 
 // isBulk counts the heads that a client adds, and reports whether it had many before.
 func (r *Relay) isBulk(client netip.Addr, heads int) bool {

@@ -25,15 +25,18 @@ type welcome int
 const (
 	acknowledge     welcome = iota
 	acknowledgeOnly         // but a head that got "retry" unread must wait
+	mixOnly                 // "retry", but its heads are read and go up
 	turnAway
 )
 
 func welcomeOf(load mix.Load, isBulk bool) welcome {
 	switch {
-	case keeps(load, isBulk):
+	case acknowledges(load, isBulk) && keeps(load, isBulk):
 		return acknowledge
 	case acknowledges(load, isBulk):
 		return acknowledgeOnly
+	case keeps(load, isBulk):
+		return mixOnly
 	}
 	return turnAway
 }
@@ -51,8 +54,8 @@ func TestWelcome(t *testing.T) {
 		"a road that has just stalled":  {mix.Load{Waiting: 180_000, Pace: 1000}, turnAway, turnAway},
 		"a road that takes nothing":     {mix.Load{Waiting: 600}, turnAway, turnAway},
 		"a wait for a crowd":            {mix.Load{Uncrowded: 100_000, Pace: 1000}, acknowledge, acknowledge},
-		"too many for one crowd":        {mix.Load{Uncrowded: 360_000, Pace: 1000}, turnAway, turnAway},
-		"a flood that has waited long":  {mix.Load{Waiting: 100_000, WaitingBulk: 100_000, Oldest: 5 * time.Minute, Pace: 1000}, turnAway, turnAway},
+		"too many for one crowd":        {mix.Load{Uncrowded: 360_000, Pace: 1000}, mixOnly, mixOnly},
+		"a flood that has waited long":  {mix.Load{Waiting: 100_000, WaitingBulk: 100_000, Oldest: 5 * time.Minute, Pace: 1000}, mixOnly, turnAway},
 		"one head that has waited long": {mix.Load{Waiting: 1, Oldest: time.Hour, Pace: 1000}, acknowledge, acknowledge},
 		"a road that barely moved":      {mix.Load{Waiting: api.MaxHeads, Pace: 0.1, HasRoad: true}, acknowledge, acknowledge},
 		"calm":                          {road(2000, 1000, 0, 0), acknowledge, acknowledge},
@@ -75,11 +78,11 @@ func TestWelcome(t *testing.T) {
 func TestAFloodThatOvershootsItsHalfKeepsNobodyElseOut(t *testing.T) {
 	load := mix.Load{Waiting: 1e7, WaitingBulk: 1e7 - 100, Spare: 1e7, SpareBulk: 1e7, Pace: 1000, HasRoad: true}
 	usual, bulk := welcomeOf(load, false), welcomeOf(load, true)
-	if bulk != turnAway {
+	if usual == turnAway || bulk != turnAway {
 		t.Fatalf("got %d and for bulk %d, want %d and %d", usual, bulk, acknowledge, turnAway)
 	}
 	var symptom error
-	if usual == turnAway {
+	if usual == mixOnly {
 		symptom = errors.New("an ordinary client is told to retry")
 	}
 	knownbug.Expect(t, "K481", symptom)
@@ -175,7 +178,7 @@ func TestAFullBacklogLetsInWhatTheRoadTakes(t *testing.T) {
 				acknowledged.Add(1)
 			}
 		}
-		if got := acknowledged.Load(); got < pace*seconds*9/10 || got > pace*seconds {
+		if got := acknowledged.Load(); got < pace*seconds*9/10 || got > pace*(seconds+1) {
 			t.Errorf("%d heads were acknowledged while the road took %d", got, pace*seconds)
 		}
 	})
@@ -189,4 +192,21 @@ func TestRetryAfterFollowsTheBacklogInCoarseSteps(t *testing.T) {
 			t.Errorf("behind %d heads it is %v, want %v", waiting, got, want)
 		}
 	}
+}
+
+func TestALongBacklogStillLetsInAThirdOfThePace(t *testing.T) {
+	inWorld(t, roomyBudget, func(t *testing.T, w *world) {
+		const pace, seconds = 6, 20
+		w.door.load = func() mix.Load { return mix.Load{Waiting: 200 * pace, Pace: pace, HasRoad: true} }
+		acknowledged := 0
+		for start := time.Now(); time.Since(start) < seconds*time.Second; time.Sleep(20 * time.Millisecond) {
+			old := w.open(w.log.HeadAt(start.Add(-time.Duration(2+w.clients.Load()) * time.Hour)))
+			if got, _ := w.handIn(old); got[0].Status == api.Durable {
+				acknowledged++
+			}
+		}
+		if acknowledged < pace*seconds/4 || acknowledged > pace*seconds/3 {
+			t.Errorf("%d heads were acknowledged while the road took %d", acknowledged, pace*seconds)
+		}
+	})
 }

@@ -49,9 +49,10 @@ type Relay struct {
 	canaries *canaries
 	// heartbeat is the feed's.
 	heartbeat *heartbeat.Heartbeat
-	// Admission goes by these two alone.
-	clients *tally
-	load    func() mix.Load
+	// Admission goes by these three alone.
+	trickleDue atomic.Pointer[time.Time]
+	clients    *tally
+	load       func() mix.Load
 	// copies has the heads that auditors have left here. The door never reads it.
 	copies   *home.Holder
 	stranded *home.Stranded

@@ -21,7 +21,7 @@ func (r *Relay) sendUp(ctx context.Context, in intake.HandIn, climbers []climber
 	var isBulk, hasRoom bool
 	if len(climbers) > 0 {
 		isBulk = r.isBulk(in.Client, len(climbers))
-		hasRoom = waits && acknowledges(r.load(), isBulk)
+		hasRoom = waits && r.takes(len(climbers), isBulk)
 	}
 	entries := make([]mix.Entry, len(climbers))
 	for i := range climbers {
