@@ -78,3 +78,5 @@ CI's queue reserved five for it, so it now runs before the queue, with its limit
 All was in time until second 18. Then the rig itself fell up to a second behind, which points to the host, but its share was not recorded. In the next run the worst fork took 2.7 s, with half of the cores idle and up to five taken by the host.
 In the next full CI `partition` collapsed, while the host took 5 to 13 of the 32 cores for a minute and a half. One fork was not at every auditor when the run ended, after 139 s.
 The scenarios are unchanged and have no mark, so such a spell fails CI.
+
+`retry` [no longer multiplies](../retry-must-not-multiply.md) below three minutes of backlog. A smaller network that collapsed after a slow half minute now comes back at once.
