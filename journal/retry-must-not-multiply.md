@@ -17,6 +17,7 @@ The figures are for the 25 s that begin 5 s after the loops end. Runs were made 
 | Before | 500; 3,100; 2,000 | 3,300; 8,500; 6,500 | 28,000; 158,000; 109,000 | 54,000; 214,000; 164,000 |
 | After | 0; 0; 0 | 2,300 each time | 3,900; 4,700; 3,800 | 23,000; 49,000; 55,000 |
 
+After the change, relays still reset the connections of up to 95 heads a second.
 The collapse began after the CPU was back: the pace of the slow half minute made the allowance small just then. I left the measure of the pace alone.
 With three minutes it no longer turns anybody away here, and a pace that fell more slowly would promise too much on a road that stays slow.
 
