@@ -103,6 +103,11 @@ Its start takes 80 of the test's 180 s of CPU, so two networks would cost half a
 Most mature frames do not grow with the load: a relay has about 29 ends of heartbeats and 24 of leases a second. The cold counts are high since batches are small at that rate.
 A simulated second at 11,000 would take about a minute.
 
+## What it costs CI
+
+The goals take 9.5 minutes of CPU on one thread each, and 11.5 and more on four, so CI gives them one. The ceilings take four minutes.
+To stop the clients once no backlog is left saved under a minute, and made the wait for old forks easier. It was dropped.
+
 ## What it cannot show
 
 It has no kernel, so no porch and no sign that a client has left. It has no collector, no memory limit, no TLS and no peer's share of a server. Reads, syncs' waits and nodes' own signatures are free.
