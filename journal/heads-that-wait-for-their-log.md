@@ -80,4 +80,5 @@ Shares of a node's CPU, from one profile each.
 
 - The outbox holds no credit. It waits for relays, and a lying one could then stop the road. It is bounded for each holder.
 - The review holds none either. It asks 16 questions at a time, whatever the road does.
+- After an overload, relays that took copies for slow ones may pull from each other a hundred times a second for a while. Letting a guest wake its link only once a second did not end that: one run had 104 pulls a second with the change, and one without had 22.
 - A head whose way back has closed is still kept. Its repeat then costs a look-up.
