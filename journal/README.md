@@ -8,6 +8,7 @@ Stricter checks found those with R, and following leads or testing fixes those w
 
 | Id | What happens | State | Test | Journal |
 |---|---|---|---|---|
+| K970 | Two neighbours that withhold their word for one public head see a question whenever it is handed in | open | expected to fail: `TestNeighboursThatWithholdAWordDoNotSeeWhenItsHeadIsHandedIn` (sim) | [K970](bugs/k970-withheld-word.md) |
 | K951 | A site that cannot call out, and has an auditor but no crowd, keeps its forks until it can | open; no fix tried | expected to fail: `TestAForkGetsOutOfASiteThatHasAnAuditor` (sim) | [K951](bugs/k951-a-site-with-an-auditor.md) |
 | K950 (rest) | Relays that are cut off with an auditor give an all-clear once it restarts, unless a steady link had heard that it is outnumbered | open | expected to fail, for one of three ways: `TestRelaysThatAreCutOffWithAStartingAuditorGiveNoAllClear` (sim) | [K950](bugs/k950-cut-off-with-an-auditor.md) |
 | K942 | A retired log has no pollen once it is listed again, if its auditors left while it was unlisted | open; no fix tried | expected to fail: `TestThePollenOfARetiredLogOutlivesAuditorsThatLeaveWhileItIsUnlisted` (sim) | [K942](bugs/k942-pollen-of-a-relisted-log.md) |
@@ -38,7 +39,7 @@ Stricter checks found those with R, and following leads or testing fixes those w
 | K189 (rest) | A witness call with a signed fork keeps auditors on it if the log has no url, or a quorum has cosigned it. An auditor that has cosigned a fork needs a new key to cosign that log again, and on a growing log also to judge it | open | expected to fail: `TestAStrangersWitnessCallKeepsNoAuditorOnAForkOfALogWithoutAURL` (sim) | [k189](bugs/k189-kept-on-a-fork.md) |
 | K174 (rest) | Three auditors' disks at once still take a head whose receipt is under 2 s old, one that full relays have dropped, and settled heads' hashes | open: a fix for the 2 s was built and backed out | expected to fail: `TestAProvenHeadOutlivesHomesThatAreLostAtItsReceipt`, `TestAHeadThatRelaysHadNoRoomForExposesItsRivalAfterItsHomesLoseTheirDisksAtOnce` (sim) | [K174](bugs/k174-three-homes-lost.md) |
 | K172 (rest) | With 5% liars and two crashes, 0.59% of networks of 400 relays can lose acknowledged heads | open | expected to fail: `TestAHeadOutlivesTwoCrashesAtTheUnluckiestRelayOfFourHundred` (custody) | [K172](bugs/k172-one-liar-more.md) |
-| K171, K105 (rest) | An almanac head has its copies when acknowledged, but custody then frees it on the word of a holder that does not know that its page is damaged, or that lost it together with all its auditors and neighbours | open | expected to fail by chance: `TestCustodyFreesNoHeadOnTheWordOfHoldersWithADamagedPage` (sim); none for the lost contents | [K105](bugs/k105-page-just-after-loss.md) |
+| K171 | A relay vouches for a damaged page until it next reads that whole: at a start, or within three hours among 4 GiB | open | expected to fail: `TestNoHeadIsAcknowledgedFromAPageThatIsDamagedBetweenTwoScrubs` (sim) | [K105](bugs/k105-page-just-after-loss.md) |
 | K613 (rest) | With over five auditors, a log with several keys can get one more budget for a past hour at the upgrade | open | expected to fail: `TestMarksOfAnEarlierReleaseAddUpThoughTheLogHasTwoKeys` (budget) | [k613](bugs/k613-upgrade-splits-a-count.md) |
 | K378 (rest) | A restored auditor stays at its old tip, if the log is dark and no node can link that tip. It is unready, and says so | open: no node has the hashes that a fix needs | expected to fail: `TestABackupThatNobodyLinksToItsPledgeIsNotReady` (sim) | [k378](bugs/k378-backup-while-dark.md) |
 | K288 (rest) | A log that refuses some requests shows a `poll_error` four times as often (caused by the fix) | open | expected to fail: `TestALogThatRefusesSomeRequestsSeldomShowsAPollError` (sim) | [k288](bugs/k288-refused-polls-are-repeated.md) |
@@ -83,8 +84,7 @@ Stricter checks found those with R, and following leads or testing fixes those w
 | K184 | Across a split, a one-way path through two relays took 226 s, and longer ones can pass ten minutes | open | allowed to fail: `TestAOneWayPathThroughFortyRelaysCarriesEvidenceInTenMinutes` (feed, long) | [threat-model](../docs/threat-model.md#limits-of-exposure) |
 | K183 | With all nodes on one core, receipts nearly stop for 20 s after a partition heals, and then stay at a third | open | none: it shows only on real, full cores | [mending-from-memory](mending-from-memory.md) |
 | K182 | One liar that floods auditors can take half their time. Over 6,400 heads a second that one log does not answer for slow all logs | open | expected to fail, for the first: `TestOneOfFourRelaysTakesLittleOverAQuarterOfAFullRoad` (runner) | [K182](bugs/k182-one-relay-takes-half.md) |
-| K181 | A relay far past its capacity closes connections unread, also those that bring a fork | open | expected to fail: `TestARelayFarPastItsCapacityReadsAForkBeforeItHangsUp` (intake) | [overload](../docs/overload.md) |
-| K180 | Logs take equal turns in a backlog, so the busiest log's heads can wait five minutes on a slow road | open | expected to fail: `TestLaterHeadsOfOtherLogsKeepNoBusyLogsHeadForFiveMinutes` (backlog) | [the-beat-goes-first](the-beat-goes-first.md) |
+| K181 (rest) | A relay far past its capacity closes TLS connections unread, also those that bring a fork | open | expected to fail: `TestARelayWithTLSReadsAForkBeforeItHangsUp` (intake) | [retry](retry-must-not-multiply.md) |
 | K178 | At full size the network collapsed, and did not recover within the run: at a cold peak of 110,000 a second, with 1,000 nodes, and in a partition on slow machines. Not run since K250 to K253 were fixed | open | none: the `full-*` scenarios need many machines | [full-scale](full-scale.md) |
 | K175 | `sign` assumes that all nodes are up and ready. An unsafe edition from a backup still spreads from a node that is as far behind | partly fixed: other nodes refuse the file; a peer cannot tell the rest from a forced push | `TestAnEditionFromAnOldBackupIsNotTakenFromANodesFolder` (daemon); expected to fail: `TestAnEditionFromAnOldBackupIsNotTakenFromAPeer` (nodedir) | [k175](bugs/k175-unsafe-edition-from-a-file.md) |
 | K173 | A node on a backup says ready without what only silent nodes have, if all that answer are old too | open: its file shows that it looks like a power cut with one dead node | expected to fail: `TestABackupIsNotReadyWithoutAHeadThatOnlyASilentAuditorHas` (sim) | [K173](bugs/k173-backup-passes-for-whole.md) |
@@ -112,7 +112,7 @@ Stricter checks found those with R, and following leads or testing fixes those w
 | K159 | On full cores, an edition starts an overload that outlasts it | open: a serving node paces its pulls, and two changes to `Keep` brought no gain | none, since it needs real cores; `zones/third-replaced` with 40 nodes at 350 a second on three cores | [K159](bugs/k159-an-edition-lifts-every-brake.md) |
 | K142 | An auditor that restarted soon after a network's founding waited for a dead relay | fixed, unless d59e502 founded it or the auditor lost its disk in those seconds: then it cannot know | `TestAnAuditorCountsTheNewDisksBesideWhichItCaughtUp` (feed) | [k142](bugs/k142-half-founded.md) |
 | K141 | At full size, a slow log multiplies the auditors' work, and can take one past its 1 GiB | partly fixed: every auditor still examines and compares each unresolved head | `TestASlowLogGetsEachQuestionOnceAndFewAtATime`; the rest has no test | [slow log](a-slow-log-got-more-work.md) |
-| K48 | With too few cores the network falls behind, and forks wait | open: the scenarios no longer excuse it; on one core 8 of 11 overload cases miss a goal | expected to fail: `TestAFullRelayReadsAnOldForkBehindThousandsOfClients` (intake); allowed to fail: `TestFloodReplayOnItsShareOfCores` (test/scenarios) | [k48](bugs/k48-overload.md) |
+| K48 | With too few cores the network falls behind, and forks wait | partly fixed: the network goes on past its capacity, but a relay whose core is full loses old forks that it answered with `retry`, and refuted forks can miss 5 s | expected to fail: `TestAFullRelayReadsAnOldForkBehindThousandsOfClients` (intake), and single goals in `surge_goals_test.go` (sim); allowed to fail: `TestFloodReplayOnItsShareOfCores` (test/scenarios) | [k48](bugs/k48-overload.md), [simulated](simulated-overload.md) |
 | K132 | An auditor keeps a lying relay's heads without a bound | open | expected to fail: `TestARelayCannotBringAnAuditorUnstampedHeadsWithoutEnd` (home) | [gaps](store-gaps.md) |
 | K89 | A small shortage starves the busiest relays, and a slow door kept a burst's first clients waiting | the door is fixed; the road partly: the busiest relay is 39 to 45 s behind, and was 67 | expected to fail: `TestACrowdedRoadStarvesNoRelay` (mix); `TestTheFirstClientsOfABurstAreServedWithinASecond` (intake), `TestAHeadThatIsDrawnAgainKeepsItsPlace` (flow) | [k89](bugs/k89-shortage.md) |
 | K70 | After a burst or an outage, the backlog sustained itself | partly fixed: it shrinks, but near capacity the busiest relay drains too slowly (K89), and on one core the store's mending after a partition held up the drain (no test) | `TestALateReceiptCountsOnce` (flow), `TestOverloadMakesNoWorkAndHidesNoFork` (sim) | [switch](road-switch.md), [cases](overload-cases.md) |
@@ -143,7 +143,8 @@ The [threat model](../docs/threat-model.md#what-no-design-avoids) argues that no
 | Id | What happens | State | Test | Journal |
 |---|---|---|---|---|
 | K961 | A poll before a restarted auditor had read its pledges took back a report of withholding | fixed | `TestAPollBeforeThePledgesAreReadEndsNoStall` (mirror) | [K961](bugs/k961-a-poll-before-the-pledges.md) |
-| K960 | Nearly each hand-in made a recount of its own, which added to a collapse of sixty relays on a slow machine (caused by K170's fix) | fixed; with too few cores they still collapse (K48) | `TestHandInsOfAnOrdinaryRelayShareTheirRecounts` (feed) | [K960](bugs/k960-a-recount-for-each-hand-in.md) |
+| K180 | Logs took equal turns in a backlog, so the busiest log's heads could wait five minutes on a slow road | fixed | `TestLaterHeadsOfOtherLogsKeepNoBusyLogsHeadForFiveMinutes` (backlog) | [retry](retry-must-not-multiply.md) |
+| K960 | Nearly each hand-in made a recount of its own, which added to a collapse of sixty relays on a slow machine (caused by K170's fix) | fixed; with too few cores they still collapse (K48) | `TestARelayWithClientsAsksOnceASecondHoweverManyTheyAre` (heartbeat) | [K960](bugs/k960-a-recount-for-each-hand-in.md) |
 | K952 | While an auditor was away, a relay whose refill ran out of room said ready, so disks replaced in turn lost heads | fixed | `TestARefillThatRunsOutOfRoomBesideAnAbsentAuditorIsNotRestored` (home) | [K952](bugs/k952-a-refill-without-room.md) |
 | K950 | Relays that were cut off together with one auditor listed no forks, as if they knew | fixed, for relays that follow that auditor themselves | `TestRelaysThatAreCutOffWithOneAuditorGiveNoAllClear` (sim) | [K950](bugs/k950-cut-off-with-an-auditor.md) |
 | K946 | `logs import` passed over a policy's distrust of a known log | fixed | `TestAListsDistrustOfAKnownLogIsNamedOrTaken` (loglist) | [K946](bugs/k946-imported-distrust.md) |
@@ -201,7 +202,7 @@ The [threat model](../docs/threat-model.md#what-no-design-avoids) argues that no
 | K780 | After the upgrade, successors said ready without their leavers' hashes | fixed | `TestNoStoredNoteStandsForALeaversHashes` (home) | [K780](bugs/k780-leavers-across-the-upgrade.md) |
 | K750 | When CPU was short, a fork waited up to 49 s behind a flood of large hand-ins from its own address | fixed | `TestAnOrdinaryHandInPassesAFloodFromItsOwnAddress` (backlog), `TestAHeadThatIsReadLateSaysHowManyCameWithIt` (intake) | [K750](bugs/k750-behind-a-flood-from-its-address.md) |
 | K749 | After a neighbour's new disk, an old settled head was sealed at every hand-in (caused by K170's fix) | fixed | `TestOldEntriesAreConfirmedOnceAWipedNeighbourHasThemAgain` (feed) | [k749](bugs/k749-survey-asked-once.md) |
-| K748 | On a slow link, settled heads got `retry` (caused by K170's fix) | fixed | `TestARecountThatWaitsForAnOpenCallHasTimeForItsOwn` (feed) | [k748](bugs/k748-recount-on-a-slow-link.md) |
+| K748 | On a slow link, settled heads got `retry` (caused by K170's fix) | fixed | `TestARoundThatWaitsForAnOpenCallHasTimeForItsOwn` (feed) | [k748](bugs/k748-recount-on-a-slow-link.md) |
 | K747 | After a relisting, one relay could lack a log's last heads, and so its pollen | fixed | `TestARelayThatBringsTheEditionGetsTheLastHeadsOfALogThatIsListedAgain` (judge) | [K747](bugs/k747-relisted-log-without-last-heads.md) |
 | K746 | An auditor on a forked, retired log's other branch never got ready on a new disk | fixed | `TestAuditorsOnTwoBranchesOfARetiredLogGetReadyOnNewDisks` (sim) | [K746](bugs/k746-other-branch-never-ready.md) |
 | K745 | New auditor disks forgot which heads were polled, so a dark log lost its pollen | fixed | `TestThePollenOfADarkLogOutlivesItsBlocksAndNewDisks` (sim) | [K745](bugs/k745-new-disks-forget-polls.md) |
@@ -436,7 +437,7 @@ The [threat model](../docs/threat-model.md#what-no-design-avoids) argues that no
 | | A relay told its auditors of a new directory only when a held poll ended | fixed | `TestRemovingARelayDoesNotMakeTheOthersWaitForTheHomes` (sim) | [beat](the-beat.md) |
 | K104 | Deleted or damaged pages were mended late or never | fixed | `TestAFolderThatWasDeletedWorksAgain` (blobs), `TestOneTurnOfScrubbingFindsThatAllPagesAreGone` (library), `TestAQuietHolderMendsAPageInTheRoundThatFindsItsDamage` (sim) | [k101](bugs/k101-almanac-under-faults.md) |
 | K103 | An editor that was cut off gave up all its pages | fixed | `TestAnEditorThatIsCutOffGivesUpNoPage` (sim) | [k101](bugs/k101-almanac-under-faults.md) |
-| K101 | A wiped relay was ready without the almanac pages that it had promised | fixed | `TestAWipedHolderGetsItsPagesWithoutAuditors`, `TestAWipedHolderGetsItsPagesFromAuditorsThatHaveForgottenTheLease`, `TestAWipedHolderWaitsForTheOtherHolders` (sim) | [k101](bugs/k101-almanac-under-faults.md) |
+| K101 | A wiped relay was ready without the almanac pages that it had promised | fixed | `TestAWipedHolderGetsItsPagesWithoutAuditors`, `TestAWipedHolderGetsItsPagesFromAuditorsThatHaveRestarted`, `TestAWipedHolderWaitsForTheOtherHolders` (sim) | [k101](bugs/k101-almanac-under-faults.md) |
 | K123 | A group's own key was taken as one of its keepers | fixed | `TestARunningNetworkMovesToTwoOfThreeKeepersAndReplacesAStolenKey` (cmd/treepollen) | [k120](bugs/k120-first-use.md) |
 | K122 | With rare crowds, an honest relay that restarted twice was named as dropping | fixed | `TestWithRareCrowdsNoFaultGetsARelayBlamed` (sim) | [k120](bugs/k120-first-use.md) |
 | K121 | A relay that drops was cleared whenever its sender restarted or changed | fixed | `TestARelayThatDropsStaysNamedWhenItsSenderRestarts` (sim) | [k120](bugs/k120-first-use.md) |

@@ -1,8 +1,59 @@
 # The heartbeat
 
+**Problem.** [The first table](where-the-time-goes.md) showed that a mature network cost 6.6 ms a hand-in, against 7.4 cold. Two thirds of heads were found at the door, yet 91% of hand-ins were sealed.
+A head from a page went through custody, because a relay's knowledge of the page's holders was 30 s old. A settled head waited for a recount, and a late recount meant `retry`.
+Five mechanisms answered the one question who else has a public head: the settler's calls, recounts with their surveys, page promises, lists of absent relays, and the pages' own stay in custody.
+
+**Decision.** Each relay keeps a numbered list of the heads and pages that it has synced, and its neighbours read the changes. [The manual](../docs/heartbeat.md) has the rule. All five mechanisms are gone.
+
+## Options
+
+| Option | Why not, or what it cost |
+|---|---|
+| Ask by key, as the settler did | The asker must ask again about whatever a neighbour lacked, and about everything after a restart. That was the survey, with three rests and a repeat. Not built. |
+| Name blocks by the feed's vectors | Says nothing of heads from snapshots, of folded ones, or of pages. Not built. |
+| One set of keys for each neighbour | Seven sets of 45,000 keys take about 7 MB (calculated). One map with a bit for each neighbour takes 1.5. Clearing a bit walks the map, so bits are retired and swept together. |
+| Beat always | A relay with one client in five seconds would make 35 calls for it, in place of 7, and simulations of days would crawl. So a relay beats only from 1.5 hand-ins a second. |
+| Carry custody's lease | The beat reaches 7 of up to 22 holders, and only at relays with clients. A renewal also frees and lists parcels. It would have added a path and deleted none, so **the lease keeps its own calls**: 24 frames sent or received a second at each of 400 simulated relays, beside the heartbeat's 29. |
+| A busy relay gives its neighbours blocks, as before | The question now says that the asker is busy, and the neighbour follows its auditor faster. That deleted the gifts. |
+| Hold young heads in the mix until the feed brings them | Planned, and not needed: 99.8% of heads end at the door without it, and it would have delayed forks that are ahead of the log. |
+
+## The margin, or asking after every hand-in
+
+The strict form is commit 09cc9f39. It asks 3+f neighbours after each hand-in, at most 50 times a second, and has no beat.
+These are `cost/mature` at 11,000 hand-ins a second for 20 s, on one borrowed 32-core machine, in turn, on the product at 3ade77d5.
+
+| Run | The host took | CPU for a hand-in | Frames | Median acknowledgement | In 2 s |
+|---|---|---|---|---|---|
+| margin | 4% | 0.645 ms | 0.56 | 6.0 ms | all |
+| strict | 2% | 0.815 ms | 2.88 | 17.5 ms | all |
+| margin | 3% | 0.639 ms | 0.57 | 6.0 ms | all |
+| strict | 64% | 1.95 ms | 18.6 | 30 s | none |
+| margin | 58% | 0.90 ms | 0.77 | 15 s | 2% |
+| strict | 57% | 1.94 ms | 7.07 | 20 s | 1% |
+
+In the last three the rig itself was 13 to 29 s late, so they compare only roughly. The strict form has one clean run. It cost 27% more there, where a tenth was allowed, and twice as much on starved cores. The margin stays.
+Nobody has compared the two with 80 ms between zones, where the strict form adds that round trip to every hand-in.
+
+## What failed
+
+- **The first comparison measured something else.** At af7524f0, with 8 s of warm-up, all twelve runs of both forms collapsed, at 11,000 and at 50,000 a second: only 18 to 53% of heads ended at the door.
+  Each relay was still hashing its 4 GiB of pages, so the load took the cold road, which starved the hashing. Since a start checks pages by their checksums, the same runs hold from their first second.
+  A relay still takes hand-ins before it has read its pages.
+- **One bad round stopped settling.** The settler used the test by which custody frees a head, which wants words newer than the last round that found too few. A flood of waiting hand-ins kept every word too old, and the pollen stood still. An independent check found it.
+- **A liar that always had more** was called 50 times a second for ever. The same check found that.
+- **The newest key came last** when a neighbour vouched for thousands at once. A round now waits for the rest of a list, rather than seal its head.
+- **[K970](bugs/k970-withheld-word.md) is open.** Waiting for the next beat would hide it, but the rule says to ask at once, and at a busy relay a second's wait would overflow into custody whenever pages are merged.
+
+## Wrong guess
+
+That auditors' polls, 2 s apart, would miss half of the busiest log's heads, and so send 2.5% of all heads up. Their turns are spread over the interval, so even four auditors find each one.
+
 ## Questions for a borrowed machine
 
-The machine at hand is shared, and full. One idle 32-core machine is the smallest that answers these.
+The machine at hand was shared, and full. One 32-core machine was the smallest that could answer these.
 
-1. Does `cost/mature` hold from its first second, and what does a hand-in cost with the margin and in the strict form?
-2. Do the sixty-relay scenarios pass on 21 of its cores?
+| Question | Answer, at 3ade77d5 |
+|---|---|
+| Does `cost/mature` hold from its first second? | Yes, in the three runs in which the host took 10% or less. 25,000 a second held too, in one run with 24% taken, at 0.58 ms. At 40,000 the host took 47%, and the rig was 28 s late. |
+| Do the sixty-relay scenarios pass on 21 of its cores? | All six did, once each, unchanged. The host took 1 to 6% more in four of them, and 34% in `young-forks`. |

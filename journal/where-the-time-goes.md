@@ -262,3 +262,7 @@ The last ones
     drivers         12  11.68           22ms
 The rig kept up: it was never more than 54ms late.
 ```
+
+## After the heartbeat, the whole almanac and the overload's cuts
+
+The questions for the same 99 machines: what does a mature hand-in cost now, among quiet relays and with 80 ms between zones? Is the fork that got `retry` still lost? At what rate does something give, and what?
