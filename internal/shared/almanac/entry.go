@@ -83,7 +83,7 @@ func (q *Query) BoundCopy(logs *head.Logs, h head.Head) head.Head {
 
 // Rival returns what a page has of the verified head's size, if that has another root. Otherwise it is nil.
 func (q *Query) Rival() *Entry {
-	if q.ofSize == nil || q.Head.IsZero() || q.ofSize.Tree == q.Head.Tree() {
+	if q.Head.IsZero() || !q.Refutes(q.Head.Tree()) {
 		return nil
 	}
 	return q.ofSize
