@@ -32,7 +32,15 @@ Eight relays and three auditors with 120 days (12.8 million heads, 4.1 GiB), at 
 |---|---|---|---|---|
 | 99.5 to 99.8% | all | 0.40 ms | 0.30 | 158 and 191 MiB |
 
-COLD
+A cold network is not dearer. Twelve relays and four auditors took 400 hand-ins a second. The commits before and after ran side by side on the same five cores, both with the heartbeat:
+
+| Run | CPU for a hand-in, before | after | Frames, before | after |
+|---|---|---|---|---|
+| 60 s | 4.11 ms | 3.85 ms | 9.7 | 7.0 |
+| 60 s | 3.64 ms | 3.40 ms | 9.1 | 6.4 |
+| 300 s, with one sweep | 3.45 ms | 3.29 ms | 6.6 | 4.7 |
+
+After 300 s, 57% of heads ended at the door before, and 62% after. Every relay pays for every page, so 400 relays may differ. That is not measured here.
 
 ## The look-up
 
@@ -66,5 +74,6 @@ The runs differ by more than the steps do, though each round of three gains in a
 ## Left
 
 - A damaged page counts until scrubbing reaches it, which is up to three hours among 4 GiB (K171).
+- The timing test has three relays, whose answers now wait for the heartbeat's rounds, 20 ms apart. That hides a look-up's time by itself, so the test shows less than it did.
 - The contents still list a page that every relay has dropped. A relay with a larger disk asks for 16 such pages of a log every ten minutes.
 - A relay's index takes about 40 MB of its heap, beside the shares in `host/memory.go`, which already add up to its limit. No run has filled all of those at once.
