@@ -8,11 +8,15 @@ import (
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/shared/almanac"
+	"keelstone.example/treepollen/internal/shared/heartbeat"
 )
 
 // A page that no contents list stays for lingerTime. It may be a gift that the next ones will, or neighbours may
 // count on it until they have its successor.
 const lingerTime = 5 * time.Minute
+
+// mostPages leaves room in the heartbeat's list for public heads, gifts and replaced pages.
+const mostPages = heartbeat.MaxKeys / 8 * 5
 
 // An item is a page of the latest contents, whether or not it is here.
 type item struct {
@@ -114,11 +118,11 @@ func (s *stock) plan(c *catalog, areLatest bool) {
 	})
 }
 
-// divide parts the items where they fill a room on the disk or in memory.
+// divide parts the items where they fill a room on the disk, in memory or in the heartbeat.
 func (s *stock) divide(room, memory int64) (within, beyond []item) {
 	for i, it := range s.items {
 		room, memory = room-int64(it.Bytes), memory-it.IndexBytes()
-		if room < 0 || memory < 0 {
+		if room < 0 || memory < 0 || i == mostPages {
 			return s.items[:i], s.items[i:]
 		}
 	}

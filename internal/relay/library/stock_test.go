@@ -170,6 +170,13 @@ func TestALogsShareOfAFullRoomFollowsItsBudgetOfHeads(t *testing.T) {
 	}
 }
 
+func TestSmallPagesLeaveRoomInTheHeartbeatForHeads(t *testing.T) {
+	c := madeUp(t, []int{120}, []int{heartbeat.MaxKeys}, almanac.Page{Heads: 1, Bytes: 500})
+	if within, _ := (&stock{items: rank(c)}).divide(1<<40, 1<<40); len(within) >= heartbeat.MaxKeys/4*3 {
+		t.Errorf("a relay wants %d pages", len(within))
+	}
+}
+
 func TestTheDefaultBudgetHoldsTheTargetsHistory(t *testing.T) {
 	f := newFixture(t, 1)
 	f.shelf.files = blobs.In(f.env.Store)
