@@ -129,7 +129,7 @@ func TestDamagedStoreIsSetAside(t *testing.T) {
 }
 
 func TestAnotherFormatIsRefusedAndLeftAlone(t *testing.T) {
-	for _, other := range []string{"1", "6"} {
+	for _, other := range []string{"1", "7"} {
 		dir := t.TempDir()
 		disk := open(t, dir)
 		disk.WriteSync(setting(string(kv.Key(kv.SpaceFormat)), other))
@@ -152,8 +152,8 @@ func TestAnotherFormatIsRefusedAndLeftAlone(t *testing.T) {
 	}
 }
 
-func TestEarlierFormatsOpenWholeAndAreMarked5(t *testing.T) {
-	for _, earlier := range []string{"2", "3", "4"} {
+func TestEarlierFormatsOpenWholeAndAreMarked6(t *testing.T) {
+	for _, earlier := range []string{"2", "3", "4", "5"} {
 		dir, mark := t.TempDir(), kv.Key(kv.SpaceFormat)
 		disk := open(t, dir)
 		disk.WriteSync(setting(string(mark), earlier))
@@ -161,7 +161,7 @@ func TestEarlierFormatsOpenWholeAndAreMarked5(t *testing.T) {
 		shut(t, disk)
 		disk = open(t, dir)
 		format, _ := disk.Get(mark)
-		if value, _ := disk.Get([]byte("key")); string(format) != "5" || string(value) != "value" {
+		if value, _ := disk.Get([]byte("key")); string(format) != "6" || string(value) != "value" {
 			t.Errorf("from format %s: format %q, value %q", earlier, format, value)
 		}
 		shut(t, disk)

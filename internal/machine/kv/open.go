@@ -20,10 +20,10 @@ import (
 
 // format is the version of everything in the store. Its mark keeps out earlier
 // releases, which would overlook or misread records.
-const format = "5"
+const format = "6"
 
 // readableFormats open as they are: each package reads the records that it wrote in them.
-var readableFormats = []string{"2", "3", "4", format}
+var readableFormats = []string{"2", "3", "4", "5", format}
 
 const damageMarker = "DAMAGED"
 
