@@ -23,9 +23,9 @@ var (
 	firstRelease  = &release{commit: "b7e22d2"}
 	secondRelease = &release{commit: "d59e502"}
 	lastRelease   = &release{commit: "a584703"}
-	releases      = []*release{firstRelease, secondRelease, lastRelease}
 	// pagedRelease is the last that placed pages at a few relays.
 	pagedRelease = &release{commit: "f30f5db8"}
+	releases     = []*release{firstRelease, secondRelease, lastRelease, pagedRelease}
 )
 
 func withReleases(t *testing.T) {
@@ -62,7 +62,7 @@ func (r *release) program(t *testing.T) string {
 }
 
 func removeReleases() {
-	for _, r := range append(releases, pagedRelease) {
+	for _, r := range releases {
 		must.Do(os.RemoveAll(r.source))
 	}
 }
