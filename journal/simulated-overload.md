@@ -71,6 +71,7 @@ So beside the goals of timely acknowledgements and of recovery in 10 s, there is
 ## What is still missed
 
 These are three runs of the long tests, at 85da0500 and 13b8fab7. Shares are of the capacity, and bold misses its goal. K48 excuses those, and a few that are close.
+Two more at 1758e1b9 missed the same goals, but for the worst refuted fork at ten times, which one of them met.
 Acknowledgements can pass the capacity because a relay takes three minutes of its road's work, and receipts because a full road has larger batches.
 
 | Case | Acknowledged | Timely | Receipts | Late afterwards | Worst refuted fork | Worst old fork |
@@ -95,9 +96,9 @@ Its start takes 80 of the test's 180 s of CPU, so two networks would cost half a
 
 | For each hand-in | Frames | Syncs | Checks |
 |---|---|---|---|
-| Mature, at 11,000 a second, three runs | 1.74 to 1.83 | 0.12 to 0.13 | 0.10 |
+| Mature, at 11,000 a second, six runs | 1.74 to 1.92 | 0.12 to 0.13 | 0.10 |
 | Its ceilings | 2.1 | 0.15 | 0.13 |
-| Cold, at 1,100 a second, three runs | 51 to 52 | 6.7 | 30 to 34 |
+| Cold, at 1,100 a second, six runs | 51 to 52 | 6.7 | 30 to 34 |
 | Its ceilings | 60 | 7.7 | 39 |
 
 Most mature frames do not grow with the load: a relay has about 29 ends of heartbeats and 24 of leases a second. The cold counts are high since batches are small at that rate.
