@@ -266,3 +266,354 @@ The rig kept up: it was never more than 54ms late.
 ## After the heartbeat, the whole almanac and the overload's cuts
 
 The questions for the same 99 machines: what does a mature hand-in cost now, among quiet relays and with 80 ms between zones? Is the fork that got `retry` still lost? At what rate does something give, and what?
+
+The product is 12530e03. The layout is the same, but the twelve drivers and the nine busiest relays' machines have eight cores. In `cold` and `mature` the six busiest relays use one.
+The hosts took 9 to 13% of the median machine, and over half of the worst. Each column is one run. The history now has all 12.8 million heads, so the rig's mature network is also a warmer one than before.
+
+| | `cold`, 11,000 a second | `mature`, 11,000 | `ramp-peak`, its 40 s at 110,000 | The limit |
+|---|---|---|---|---|
+| Exposure: half, 90%, last | 1.8, 2.5, 3.7 s; all out | 1.6, 2.3, 4.0 s | last 3.9 s | 0.8 s typical, 1.15 s last |
+| Acknowledgement: typical, slowest 1% | 332 ms, 1.3 s | 168 ms, 268 ms | 91.6% in 2 s | 0.16 s |
+| Heads that end at the door | 56% | 99.1% | 99.8% | |
+| Hand-ins that wait for custody | 83% | 1.4% | | |
+| CPU of all nodes for a hand-in | 7.2 ms | 3.6 ms | 0.70 ms | 0.6 ms cold, 0.1 mature |
+| Frames for a hand-in | 17 | 6.3 | 0.7 | |
+| Relays up to the 90%: computing, kernel, run queue, idle | 8, 3, 19, 70% | 3, 2, 5, 91% | | |
+| Auditors, the same | 27, 9, 28, 36% | 14, 6, 11, 69% | | |
+| The rig was late by up to | 78 ms | 85 ms | **26 s** | |
+
+1. **A mature hand-in now waits only for the wire.** Its 168 ms are two round trips. Of its time at the relay, 4.5 ms is the fixed delay that hides a look-up.
+2. **Most of what a mature network spends does not depend on its clients.** From 11,000 to 160,000 hand-ins a second, all nodes go from 39 cores to 86. So one more hand-in costs about 0.33 ms, and 35 cores are fixed.
+   The homes get 9,100 heads a second at every load, of which honest relays offer about 1,000. The rest are the liars' replays. Homes judge those afresh, with 7,000 to 8,000 requests a second to the logs, although the almanac has them. That is the next thing to remove.
+3. **Nothing collapsed.** At 160,000 a second the relays took 137,000 to 149,000 requests, the worst fork took 3.5 s, and within 20 s of the end every hand-in was on time again.
+   The hand-ins that were late from 66,000 on are at least partly the rig's: two of its twelve drivers fell behind and shed clients, one on a host that took half of its time. The run does not show that the network would have served them.
+4. **The tail is slow machines, and the wait at the first auditor.** The ramp's worst forks took 5.9, 5.5 and 5.2 s, all at only 11,000 a second. Each time the last auditor was on a machine that had lost 59 to 71% of its time. But 3.2 to 4.7 s passed before any auditor held them, and the record does not say where.
+5. **The cold road is as dear as before,** and is still mostly custody and beats. No fork was lost this time. In the cold run the slowest 1% of evidence took 17.6 s to reach a node, though no fork's last auditor waited so long. That is not explained.
+
+### Mature, after
+
+```
+
+                       half    90%   last           limit
+  exposure of a fork   1.6s  2.32s  3.98s  825ms to 1.15s
+     acknowledgement  168ms  188ms  2.06s           165ms
+The slowest 1% of acknowledgements took over 268ms. 0 of 660581 hand-ins got none.
+The limits: half a round of 657ms, or all of it, and 6 round trips of 82.7ms; 2 round trips.
+
+  from a fork's hand-in until  forks   half    90%   last
+           its relay answered     58  246ms  287ms  429ms
+    held by the first auditor     58  1.18s  1.85s  3.27s
+              by half of them     58  1.34s  1.96s   3.5s
+                       by 90%     58  1.43s  2.02s  3.65s
+                  by the last     58  1.52s  2.22s  3.98s
+  proven by the first auditor     44  1.22s  1.52s  2.29s
+              by half of them     44  1.36s   1.7s  2.42s
+                       by 90%     44  1.42s  1.78s  2.48s
+                  by the last     44  1.54s  1.82s   2.6s
+
+        phase  a second    mean  typical     90%  slowest 1%  nodes' means: half     90%    last          at
+      hand_in     11289  10.1ms   4.45ms  7.49ms       245ms              5.33ms  6.58ms   318ms    relay-21
+      look_up     10560  5.02ms   4.52ms  6.99ms      19.2ms              4.23ms  5.25ms  54.6ms    relay-21
+   check_wait      1714  25.5ms   9.03ms  64.8ms       276ms              28.4µs  22.7ms  39.6ms    relay-10
+        check      1714   293µs    235µs   422µs      2.41ms              93.3µs   417µs   560µs    relay-21
+      custody       163   289ms    240ms   500ms       1.37s               284ms   380ms   546ms    relay-21
+       copies        59  6.53ms   5.76µs  13.7µs       137ms              29.3µs  81.2ms  81.2ms    relay-55
+        offer       442   680ms    591ms   1.07s        2.9s               481ms   697ms   1.01s    relay-21
+        round      1141   512ms    445ms   866ms       1.25s               488ms   623ms   761ms    relay-21
+         trip      1114   948ms    860ms   1.42s       2.89s               941ms   1.12s   1.61s    relay-21
+   hop_source       924  20.5ms    4.2ms  13.8ms       435ms              11.5ms   155ms   201ms     relay-8
+  hop_carrier      4534  89.3ms   54.5ms  94.1ms       1.44s              42.4ms  64.3ms   593ms     relay-2
+     hop_exit      8479  71.6ms   49.1ms   138ms       288ms              62.4ms  97.3ms   212ms    relay-21
+    hop_entry      9158    18ms   13.9ms  28.2ms      94.5ms              13.7ms  19.4ms  43.8ms  auditor-42
+     hop_home      9131   300ms    299ms   462ms       498ms               298ms   317ms   334ms  auditor-42
+          log      8237  8.87ms   4.83ms  19.2ms      65.6ms              6.67ms  16.7ms  26.4ms  auditor-15
+        store       885    98ms   89.8ms   135ms       233ms              92.4ms   119ms   138ms  auditor-41
+     evidence       483   522ms    464ms   965ms       1.43s               525ms   571ms   783ms    relay-21
+         send     73165  43.7µs   13.6µs    46µs       269µs                38µs    87µs   702µs    relay-21
+         sync      5688  2.15ms    645µs  4.08ms      26.9ms              1.32ms  4.37ms  46.9ms    relay-21
+Heads that ended at the door: 99.1%
+
+  % of their cores' time  nodes  computing  kernel  run queue  idle  in writes to peers  in syncs
+    relays up to the 90%    342        3.0     1.5        4.5  91.1                 0.2       1.2
+              the others     38       12.3     5.9       33.0  48.8                 1.6       7.9
+                 relay-2      1       56.0    11.2       88.1   0.0                 2.3       3.2
+  auditors up to the 90%     72       14.4     5.9       11.1  68.6                 1.9       5.1
+              the others      8       18.5     9.6       36.5  35.4                 5.6      19.9
+              auditor-15      1       19.1    10.5       43.7  26.7                 8.0      28.6
+  (The run queue adds up a node's threads. The last two columns overlap the others.)
+A hand-in at its relay takes 10.1ms: look_up 46%, check_wait 38%, check 0%, custody 41%, copies 0%, the rest 0%
+A head until its first offer takes 680ms: round 75%, the backlog and the beat 25%
+From there to its receipt takes 948ms: hop_source 2%, hop_carrier 9%, hop_exit 8%, hop_entry 2%, hop_home 32%, the wires, repeats and the way back 47%
+
+               99 machines  half  90%  last      at
+               not idle, %    34   62    91  host89
+  stolen by their hosts, %     9   34    58  host89
+  µs for a signature check    65   80   103  host87
+
+The last ones
+  fork-39 (larger, 0s old, at second 39) took 3.98s: 3.27s until an auditor held it, 0s more for the proof, 703ms to spread
+    its relay, relay-7: waited for others (19% busy, 6% in the run queue; on host19, 3% stolen, 54µs a check)
+    the first auditor, auditor-6: waited for others (18% busy, 8% in the run queue; on host94, 9% stolen, 67µs a check)
+    the last, auditor-15: a slower machine, a wait for a core (31% busy, 47% in the run queue; on host95, 53% stolen, 70µs a check)
+  fork-8 (old, 1167h43m24s old, at second 8) took 2.6s: 2.2s until an auditor held it, 92.6ms more for the proof, 311ms to spread
+    its relay, relay-194: waited for others (4% busy, 0% in the run queue; on host39, 1% stolen, 64µs a check)
+    the first auditor, auditor-43: waited for others (20% busy, 14% in the run queue; on host26, 3% stolen, 74µs a check)
+    the last, auditor-1: a slower machine, a wait for a core (30% busy, 39% in the run queue; on host29, 36% stolen, 55µs a check)
+  fork-24 (old, 919h3m48s old, at second 24) took 2.49s: 1.44s until an auditor held it, 88.1ms more for the proof, 963ms to spread
+    its relay, relay-37: waited for others (6% busy, 1% in the run queue; on host14, 1% stolen, 69µs a check)
+    the first auditor, auditor-66: waited for others (16% busy, 6% in the run queue; on host93, 3% stolen, 69µs a check)
+    the last, auditor-24: a slower machine, a wait for a core (26% busy, 44% in the run queue; on host92, 56% stolen, 65µs a check)
+  1% of hand-ins took over 1.22s at relay-21: a slower machine, a wait for a core (21% busy, 88% in the run queue; on host89, 58% stolen, 68µs a check)
+  1% of hand-ins took over 1.19s at relay-75: a slower machine, a wait for a core (15% busy, 85% in the run queue; on host89, 58% stolen, 68µs a check)
+  1% of hand-ins took over 1.18s at relay-183: a slower machine, a wait for a core (13% busy, 86% in the run queue; on host89, 58% stolen, 68µs a check)
+
+  until  offered/s  in 1 s %  in 2 s %  worst fork  requests/s  at the door  offers/s  receipts/s  backlog  spare  round   trip  frames/s
+    10s      11004     99.35    100.00        2.6s       11259        99.0%       912         972     1279      0  580ms  1.09s     71998
+    20s      10962     99.71    100.00       2.47s       11282        98.7%      1350        1358     2896      0  523ms     1s     72921
+    30s      11027     99.94    100.00       2.49s       11292        99.0%       949        1200     2454      2  481ms  948ms     68811
+    40s      11061    100.00    100.00       3.98s       11334        99.3%       775        1189      375      0  518ms  888ms     67955
+    50s      10980    100.00    100.00       2.32s       11237        99.3%       758         978      274      6  479ms  869ms     69114
+   1m0s      11023    100.00    100.00       1.84s       11332        99.2%       788         990      382      0  487ms  879ms     67598
+
+  until  ms a hand-in  relays: cores  half %  last %  auditors: cores  half %  last %  machines not idle: half %  90%  stolen %  rig: cores  late by
+    10s          3.67           22.9       4      66             17.4      21      30                         31   57        10         8.7     64ms
+    20s          3.67           22.7       4      67             17.5      21      31                         34   61        14         8.8     75ms
+    30s          3.67           23.3       4      72             17.1      21      30                         39   67        18         8.6     65ms
+    40s          3.48           22.1       4      70             16.3      20      30                         34   68        16         8.5     85ms
+    50s          3.52           21.8       4      63             16.8      21      32                         30   66        13         8.5     29ms
+   1m0s          3.29           20.4       4      64             15.8      19      29                         26   64        11         8.2     36ms
+
+  the rig's  processes  cores  late by up to
+    clients         12   4.88           39ms
+       logs         12   2.08           34ms
+   observer         12   1.58           32ms
+The rig kept up: it was never more than 85ms late.
+```
+
+### In steps to 160,000 a second
+
+```
+
+                        half    90%    last           limit
+  exposure of a fork   1.74s  3.26s   5.88s  815ms to 1.14s
+     acknowledgement  88.6ms  213ms  1m6.3s           162ms
+The slowest 1% of acknowledgements took over 24.2s. 628827 of 12937437 hand-ins got none.
+The limits: half a round of 657ms, or all of it, and 6 round trips of 81.2ms; 2 round trips.
+
+  from a fork's hand-in until  forks   half    90%   last
+           its relay answered    198  254ms  413ms  3.17s
+    held by the first auditor    198  1.15s  2.25s  4.73s
+              by half of them    198  1.26s  2.37s  4.81s
+                       by 90%    198  1.37s  2.49s  4.88s
+                  by the last    198  1.55s  2.84s  5.22s
+  proven by the first auditor    149  1.15s  2.18s   4.9s
+              by half of them    149  1.26s  2.29s  4.98s
+                       by 90%    149  1.36s  2.35s  5.06s
+                  by the last    149   1.6s  3.01s  5.88s
+
+        phase  a second    mean  typical     90%  slowest 1%  nodes' means: half     90%    last          at
+      hand_in     60824    15ms   4.65ms    11ms       293ms              4.95ms  9.37ms   307ms    relay-24
+      look_up     60192  13.6ms   4.63ms    10ms       281ms               4.5ms  8.39ms   209ms    relay-24
+   check_wait      1597   113ms   6.22ms   218ms       2.09s                22µs  83.8µs   363ms    relay-10
+        check      1597   264µs    233µs   422µs      1.32ms               128µs   315µs  10.3ms   relay-365
+      custody       116   198ms    155ms   421ms       523ms               101ms   195ms   708ms    relay-24
+       copies        25   419ms    227ms   1.08s       1.47s               103ms   131ms   967ms    relay-55
+        offer       476   466ms    388ms   865ms       1.62s               370ms   465ms   694ms     relay-9
+        round      1356   443ms    386ms   757ms       1.38s               368ms   438ms   811ms    relay-24
+         trip      1156   940ms    889ms    1.4s       2.71s               1.03s   1.12s   1.78s    relay-24
+   hop_source       930  24.1ms   2.44ms  9.14ms       473ms               180ms   241ms   364ms   relay-276
+  hop_carrier      3722   145ms   58.8ms   227ms       1.53s              47.2ms  62.3ms   1.01s     relay-2
+     hop_exit      8471   109ms   49.9ms   182ms       1.09s              61.5ms  97.7ms   384ms    relay-10
+    hop_entry      9167  19.1ms   13.8ms  29.8ms       118ms              14.5ms  20.5ms  37.8ms  auditor-73
+     hop_home      9157   313ms    306ms   469ms       696ms               301ms   360ms   404ms  auditor-21
+          log      6773  25.8ms   6.48ms  37.3ms       312ms              12.5ms  44.3ms   143ms  auditor-21
+        store       891   103ms   90.5ms   141ms       323ms                98ms   138ms   152ms  auditor-57
+     evidence       481   696ms    552ms   977ms       3.32s               698ms   771ms   1.14s    relay-24
+         send     67956  51.2µs   14.5µs  47.4µs       387µs              46.5µs   109µs  1.07ms    relay-24
+         sync      5856   2.3ms    639µs  4.52ms      27.6ms              1.87ms  4.58ms  49.1ms    relay-24
+Heads that ended at the door: 99.7%
+
+  % of their cores' time  nodes  computing  kernel  run queue  idle  in writes to peers  in syncs
+    relays up to the 90%    342        5.3     2.3       13.3  79.2                 0.4       1.9
+              the others     38       11.6     5.0       10.6  72.8                 0.3       1.1
+                 relay-1      1       22.7     8.7       15.6  53.0                 0.0       0.1
+  auditors up to the 90%     72       14.1     5.6       12.2  68.1                 1.9       6.6
+              the others      8       19.5     7.9       24.6  48.1                 4.4      14.1
+              auditor-12      1       23.3     7.5       14.2  55.0                 3.7       6.4
+  (The run queue adds up a node's threads. The last two columns overlap the others.)
+A hand-in at its relay takes 15ms: look_up 90%, check_wait 20%, check 0%, custody 3%, copies 1%, the rest 0%
+A head until its first offer takes 466ms: round 95%, the backlog and the beat 5%
+From there to its receipt takes 940ms: hop_source 3%, hop_carrier 15%, hop_exit 12%, hop_entry 2%, hop_home 33%, the wires, repeats and the way back 35%
+
+               99 machines  half  90%  last      at
+               not idle, %    44   65    84  host89
+  stolen by their hosts, %    13   31    53  host66
+  µs for a signature check    67   78    87  host87
+
+The last ones
+  fork-8 (old, 1167h43m24s old, at second 8) took 5.88s: 4.21s until an auditor held it, 134ms more for the proof, 1.53s to spread
+    its relay, relay-323: waited for others (3% busy, 1% in the run queue; on host55, 1% stolen, 70µs a check)
+    the first auditor, auditor-31: a slower machine (24% busy, 16% in the run queue; on host30, 21% stolen, 86µs a check)
+    the last, auditor-46: a slower machine, a wait for a core (32% busy, 53% in the run queue; on host31, 70% stolen, 67µs a check)
+  fork-10 (smaller, 147h7m49s old, at second 10) took 5.46s: 3.15s until an auditor held it, 145ms more for the proof, 2.17s to spread
+    its relay, relay-381: a slower machine (6% busy, 22% in the run queue; on host89, 50% stolen, 65µs a check)
+    the first auditor, auditor-7: waited for others (17% busy, 3% in the run queue; on host32, 0% stolen, 67µs a check)
+    the last, auditor-46: a slower machine, a wait for a core (33% busy, 53% in the run queue; on host31, 71% stolen, 67µs a check)
+  fork-188 (old, 1981h26m28s old, at second 188) took 5.16s: 4.73s until an auditor held it, 168ms more for the proof, 268ms to spread
+    its relay, relay-22: waited for others (8% busy, 3% in the run queue; on host19, 2% stolen, 63µs a check)
+    the first auditor, auditor-17: waited for others (16% busy, 5% in the run queue; on host61, 5% stolen, 77µs a check)
+    the last, auditor-78: a slower machine, a wait for a core (23% busy, 46% in the run queue; on host92, 59% stolen, 53µs a check)
+  1% of hand-ins took over 26.6s at relay-316: waited for others (5% busy, 14% in the run queue; on host8, 19% stolen, 64µs a check)
+  1% of hand-ins took over 26s at relay-220: waited for others (6% busy, 8% in the run queue; on host23, 8% stolen, 72µs a check)
+  1% of hand-ins took over 26s at relay-180: waited for others (7% busy, 7% in the run queue; on host78, 7% stolen, 71µs a check)
+
+  until  offered/s  in 1 s %  in 2 s %  worst fork  requests/s  at the door  offers/s  receipts/s  backlog  spare  round   trip  frames/s
+    10s      10966    100.00    100.00       5.88s       11155        99.5%       595         612      454      0  764ms  1.02s     52849
+    20s      11017    100.00    100.00       5.46s       11311        99.3%      1052        1048     2535      0  926ms  973ms     57088
+    30s      32967    100.00    100.00       3.37s       32190        99.6%       847        1033     2423      0  525ms  942ms     58699
+    40s      33072    100.00    100.00       4.33s       32346        99.6%       809        1206      612      0  460ms  907ms     60537
+    50s      33033    100.00    100.00       2.42s       32273        99.6%       818        1006      526      0  432ms  890ms     61206
+   1m0s      66068     99.89    100.00       3.83s       63615        99.7%       872        1012      781      0  465ms  991ms     62952
+  1m10s      66137    100.00    100.00       3.01s       63696        99.7%       955        1105     1134      0  384ms  954ms     64808
+  1m20s      65921     96.62     97.94       2.85s       63828        99.6%       987        1321     1133      0  396ms  983ms     70188
+  1m30s     109975     91.21     91.88       3.93s      106733        99.7%      1415        1743     1270      0  469ms  1.01s     69891
+  1m40s     109821     89.94     91.31       3.81s      101230        99.8%       959        1131     1464      0  363ms  989ms     72287
+  1m50s     109950     91.17     91.69       3.37s       99595        99.8%      1002        1238     1069      0  342ms  965ms     70996
+   2m0s     110008     90.72     91.68       2.58s      101037        99.8%      1015        1161     1401      0  344ms  965ms     69766
+  2m10s     159891     87.77     88.80       3.49s      145308        99.8%       918        1237     1260      0  338ms  961ms     70617
+  2m20s     160110     83.02     83.51       2.84s      137255        99.7%      1149        1330     2815      0  336ms  936ms     75269
+  2m30s     159733     83.52     84.39       3.33s      148670        99.7%      1164        1872     1307      0  338ms  946ms     74273
+  2m40s      11029     92.24     93.71       2.13s       20332        99.5%       912        1144     1058      4  399ms  859ms     61151
+  2m50s      10983    100.00    100.00       2.47s       11535        99.4%       770         961      674      0  487ms  888ms     58882
+   3m0s      11035    100.00    100.00       2.57s       11336        99.3%       817        1013      743      0  501ms  885ms     57797
+  3m10s      11008    100.00    100.00       5.16s       11356        99.3%       754         952      875      0  468ms  852ms     62209
+  3m20s      11021    100.00    100.00       2.18s       11684        99.3%       794        1002     1035      0  528ms  841ms     65792
+
+  until  ms a hand-in  relays: cores  half %  last %  auditors: cores  half %  last %  machines not idle: half %  90%  stolen %  rig: cores  late by
+    10s          3.84           24.6       5     136             17.5      21      34                         35   68        17         8.0    172ms
+    20s          3.50           22.3       4     104             16.4      20      33                         30   62        14         7.5     51ms
+    30s          1.42           31.0       6     175             15.8      19      32                         32   67        13        10.6    133ms
+    40s          1.48           32.7       6     179             16.1      19      31                         33   59        13        10.5     42ms
+    50s          1.48           32.9       6     176             16.1      20      31                         41   68        18        10.6     41ms
+   1m0s          0.96           46.7       8     300             16.5      20      34                         51   76        23        16.0    283ms
+  1m10s          0.96           46.2       8     294             17.4      21      35                         48   78        23        15.7    566ms
+  1m20s          0.97           45.9       8     284             18.0      22      36                         45   80        20        15.5   2.614s
+  1m30s          0.70           59.6      10     415             17.4      21      35                         49   80        16        21.1   5.921s
+  1m40s          0.69           58.4       9     383             17.6      20      35                         48   80        17        20.4  25.944s
+  1m50s          0.69           58.5       9     401             17.3      20      33                         52   80        19        19.2  24.225s
+   2m0s          0.70           60.4      10     402             17.1      21      36                         51   81        19        18.8  15.092s
+  2m10s          0.55           72.1      11     504             16.4      20      30                         54   85        16        24.3  12.084s
+  2m20s          0.52           67.5      10     486             15.7      19      31                         47   80        13        24.4  12.439s
+  2m30s          0.54           70.9      11     489             15.8      19      30                         46   81        11        24.0   6.339s
+  2m40s          4.08           28.8       6      93             16.2      20      32                         27   63        11         9.7   2.956s
+  2m50s          3.64           24.5       5      84             15.5      18      32                         29   65        13         6.5     30ms
+   3m0s          3.51           24.2       5      89             14.6      18      27                         29   61        14         6.5     40ms
+  3m10s          3.53           23.5       5      81             15.4      19      30                         28   59        11         6.5     32ms
+  3m20s          3.49           23.4       4      80             15.1      18      31                         25   54         9         6.4     32ms
+
+  the rig's  processes  cores  late by up to
+    clients         12  10.92         2.387s
+       logs         12   1.70           72ms
+   observer         12   1.50           94ms
+THE RIG WAS LATE, by up to 25.944s, and shed 545369 hand-ins. The times of those intervals are partly its own.
+```
+
+### Cold, after
+
+```
+
+                       half    90%   last           limit
+  exposure of a fork  1.84s  2.54s  3.65s  820ms to 1.15s
+     acknowledgement  332ms  569ms     3s           164ms
+The slowest 1% of acknowledgements took over 1.27s. 0 of 660584 hand-ins got none.
+The limits: half a round of 657ms, or all of it, and 6 round trips of 81.9ms; 2 round trips.
+
+  from a fork's hand-in until  forks   half    90%   last
+           its relay answered     58  360ms  478ms  540ms
+    held by the first auditor     58  1.09s   1.9s  3.34s
+              by half of them     58  1.21s  1.99s  3.42s
+                       by 90%     58  1.29s  2.05s  3.49s
+                  by the last     58  1.55s  2.46s  3.65s
+  proven by the first auditor     44  1.16s  1.43s  2.06s
+              by half of them     44  1.27s  1.54s  2.21s
+                       by 90%     44  1.39s  1.69s  2.28s
+                  by the last     44  1.73s  2.28s  3.15s
+
+        phase  a second    mean  typical     90%  slowest 1%  nodes' means: half     90%    last          at
+      hand_in     11213   176ms    167ms   376ms       509ms               212ms   235ms   265ms    relay-31
+      look_up     10587  3.41ms   2.56ms  6.84ms      30.3ms              2.05ms  3.47ms    26ms    relay-10
+   check_wait     11161    35ms   13.8µs  39.5ms       877ms              48.1µs   130µs   384ms    relay-10
+        check     11161   171µs   87.8µs   261µs       1.6ms               130µs   227µs   875µs   relay-396
+      custody      9266   204ms    187ms   378ms       491ms               235ms   250ms   307ms    relay-31
+       copies       419  32.7ms   26.6µs   113ms       281ms              20.8ms  42.7ms   125ms     relay-5
+        offer     23462   600ms    590ms   931ms       1.32s               577ms   645ms   796ms   relay-350
+        round     24219   578ms    572ms   916ms       1.14s               566ms   628ms   785ms   relay-350
+         trip     24104   1.03s    985ms   1.45s       2.65s               990ms   1.05s   1.15s    relay-10
+   hop_source     25633    36ms   4.37ms  71.6ms       486ms              1.26ms  5.31ms  87.6ms     relay-2
+  hop_carrier     22003  87.1ms   48.1ms  92.4ms       976ms              45.1ms  57.1ms   1.77s     relay-2
+     hop_exit     33267  97.2ms   62.2ms   148ms       972ms              66.7ms  90.6ms   555ms    relay-10
+    hop_entry     34750  30.5ms   14.6ms  67.4ms       217ms              22.8ms  44.1ms   123ms  auditor-51
+     hop_home     34919   349ms    342ms   490ms       977ms               326ms   437ms   548ms  auditor-51
+          log     22094    15ms   6.64ms    36ms       135ms              10.8ms  27.3ms  59.1ms  auditor-24
+        store       890   130ms    107ms   200ms       488ms               120ms   195ms   233ms  auditor-35
+     evidence       460   991ms    590ms   1.17s       17.6s               992ms   1.22s   1.43s  auditor-69
+         send    200706  45.7µs   12.7µs  40.7µs       331µs              35.9µs  90.6µs   161µs  auditor-78
+         sync     13139  2.23ms    668µs  4.57ms      28.1ms              1.44ms  5.06ms  13.1ms    relay-50
+Heads that ended at the door: 56.1%
+
+  % of their cores' time  nodes  computing  kernel  run queue  idle  in writes to peers  in syncs
+    relays up to the 90%    342        8.3     3.0       19.0  69.7                 1.1       5.1
+              the others     38       21.5     6.7       42.0  29.7                 3.1      10.6
+                 relay-2      1       81.0    12.6      109.7   0.0                10.3      15.7
+  auditors up to the 90%     72       27.0     9.1       27.8  36.1                 4.5       8.3
+              the others      8       35.5    12.1       44.9   7.5                11.9      21.7
+              auditor-42      1       37.5    12.5       50.1   0.0                16.1      29.9
+  (The run queue adds up a node's threads. The last two columns overlap the others.)
+A hand-in at its relay takes 176ms: look_up 2%, check_wait 20%, check 0%, custody 96%, copies 1%, the rest 0%
+A head until its first offer takes 600ms: round 96%, the backlog and the beat 4%
+From there to its receipt takes 1.03s: hop_source 3%, hop_carrier 8%, hop_exit 9%, hop_entry 3%, hop_home 34%, the wires, repeats and the way back 42%
+
+               99 machines  half  90%  last      at
+               not idle, %    51   71    97   host4
+  stolen by their hosts, %    10   30    57  host50
+  µs for a signature check    66   79    91  host87
+
+The last ones
+  fork-47 (larger, 0s old, at second 47) took 3.65s: 3.34s until an auditor held it, 0s more for the proof, 317ms to spread
+    its relay, relay-3: a wait for a core (52% busy, 68% in the run queue; on host70, 6% stolen, 68µs a check)
+    the first auditor, auditor-11: waited for others (37% busy, 28% in the run queue; on host64, 10% stolen, 69µs a check)
+    the last, auditor-54: a slower machine (40% busy, 28% in the run queue; on host90, 31% stolen, 73µs a check)
+  fork-19 (larger, 0s old, at second 19) took 3.32s: 1.69s until an auditor held it, 0s more for the proof, 1.62s to spread
+    its relay, relay-274: waited for others (11% busy, 14% in the run queue; on host17, 12% stolen, 84µs a check)
+    the first auditor, auditor-41: waited for others (32% busy, 21% in the run queue; on host63, 3% stolen, 75µs a check)
+    the last, auditor-78: a slower machine, a wait for a core (42% busy, 58% in the run queue; on host92, 53% stolen, 60µs a check)
+  fork-18 (smaller, 59h48m15s old, at second 18) took 3.15s: 1.78s until an auditor held it, 166ms more for the proof, 1.2s to spread
+    its relay, relay-280: a slower machine, a wait for a core (14% busy, 59% in the run queue; on host20, 36% stolen, 55µs a check)
+    the first auditor, auditor-79: a slower machine (33% busy, 17% in the run queue; on host28, 2% stolen, 88µs a check)
+    the last, auditor-78: a slower machine, a wait for a core (42% busy, 58% in the run queue; on host92, 53% stolen, 60µs a check)
+  1% of hand-ins took over 1.88s at relay-10: a slower machine, a wait for a core (58% busy, 48% in the run queue; on host20, 23% stolen, 55µs a check)
+  1% of hand-ins took over 1.52s at relay-399: a slower machine, a wait for a core (13% busy, 47% in the run queue; on host89, 33% stolen, 66µs a check)
+  1% of hand-ins took over 1.48s at relay-1: more work, a wait for a core (93% busy, 114% in the run queue; on host4, 4% stolen, 81µs a check)
+
+  until  offered/s  in 1 s %  in 2 s %  worst fork  requests/s  at the door  offers/s  receipts/s  backlog  spare  round   trip  frames/s
+    10s      11004     99.26    100.00       3.07s       11162        53.2%     28028       26142    19924     78  571ms  1.03s    199100
+    20s      10962     93.89     99.85       3.32s       11058        52.8%     27193       25146    30676    254  583ms  1.03s    195243
+    30s      11028     96.63     99.96       2.73s       11148        56.0%     26252       24060    22097    152  580ms  1.12s    192667
+    40s      11061     99.53    100.00       2.12s       11216        57.6%     24686       23514    19202    300  584ms  1.04s    183918
+    50s      10980    100.00    100.00       3.65s       11362        57.7%     24572       23317    15713    135  581ms  1.01s    183805
+   1m0s      11023     99.93    100.00       1.97s       11330        59.3%     23033       22445    14785     55  572ms  955ms    171006
+
+  until  ms a hand-in  relays: cores  half %  last %  auditors: cores  half %  last %  machines not idle: half %  90%  stolen %  rig: cores  late by
+    10s          7.07           48.4      11      97             29.4      36      50                         46   74        11        12.3     28ms
+    20s          7.39           50.9      12      93             30.1      37      52                         47   78        11        12.0     26ms
+    30s          7.38           50.0      11      98             31.4      38      52                         53   78        16        12.3     78ms
+    40s          7.40           51.3      12      97             30.5      37      51                         57   80        18        11.7     38ms
+    50s          7.17           49.1      11      94             29.6      36      51                         53   79        14        11.2     11ms
+   1m0s          6.71           46.3      10      94             27.8      34      49                         42   72        11        10.7     25ms
+
+  the rig's  processes  cores  late by up to
+    clients         12   6.00           26ms
+       logs         12   4.14           28ms
+   observer         12   1.58           20ms
+The rig kept up: it was never more than 78ms late.
+```
