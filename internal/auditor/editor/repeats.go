@@ -13,6 +13,7 @@ import (
 	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/shared/almanac"
 	"keelstone.example/treepollen/internal/shared/entry"
+	"keelstone.example/treepollen/internal/shared/home"
 )
 
 // suggest tells an editor of heads that have come up. Repeats is zero for one that came once.
@@ -58,9 +59,19 @@ func (e *Editor) Receipted(h head.Head) {
 	}
 	if e.repeats.sight(h.ID()) || e.isCurrent(h) {
 		e.repeats.add(h, 1)
-	} else if e.deskOf(h.LogID()).toSuggest.Allow() {
+	} else if e.maySuggest(h.LogID()) {
 		e.repeats.add(h, 0)
 	}
+}
+
+// maySuggest gives each home a part of a log's quota. With all of it, 80 homes would send the editor 80 times what it can take.
+func (e *Editor) maySuggest(log head.LogID) bool {
+	const leastBurst = 2
+	part := float64(home.Copies) / float64(max(len(e.env.Directory.Get().Auditors()), home.Copies))
+	quota := e.deskOf(log).toSuggest
+	quota.SetLimit(rate.Every(loneEvery) * rate.Limit(part))
+	quota.SetBurst(max(int(loneBurst*part), leastBurst))
+	return quota.Allow()
 }
 
 // isCurrent reports whether a head has gone to every relay, and so will not come up again.
