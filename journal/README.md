@@ -59,8 +59,8 @@ Stricter checks found those with R, and following leads or testing fixes those w
 | K219 | CI met its 25 minutes only with warm caches | open | none: a figure of speed | [ci-time](ci-time.md) |
 | K216 | A client whose relays are all in a lost zone gets no acknowledgement. If all that answer have an old directory, a head under a new key is refused | open | expected to fail, for a part: `TestAHeadUnderANewKeyOpensThoughAllRelaysHaveAnOldDirectory` (client) | [threat-model](../docs/threat-model.md#limits-of-exposure) |
 | K215 | The median acknowledgement takes 114 ms, against about 16 at d59e502, and a core takes 5,400 new heads a second against 8,200 | open | none: a figure of speed | [performance](../docs/performance.md) |
-| K214 | The goals for cost are missed: a cold hand-in takes 3.0 to 3.7 ms for 2, and a mature one 1.3 ms for 0.3 | open | none: a figure of speed | [performance](../docs/performance.md) |
-| K213 | The goals at full size are missed: the worst fork took 40 s for 5, 97.6% of hand-ins were acknowledged in 1 s for 99.9%, and the busiest relay is overloaded on its one core | open | none: a figure of speed | [performance](../docs/performance.md) |
+| K214 | The goals for cost are missed: a cold hand-in takes over 3 ms for 1.5, and a mature one about twice its 0.3 ms | open | none: a figure of speed | [performance](../docs/performance.md) |
+| K213 | The goals at full size are missed: single forks take up to 5.9 s for 5, and at 110,000 hand-ins a second 91.6% were acknowledged in 2 s for 99.9% | open | none: a figure of speed | [where the time goes](where-the-time-goes.md) |
 | K212 | A quorum of auditors that cosigns a hidden branch makes a client let go of its forked head | open | expected to fail: `TestAQuorumThatCosignsAHiddenBranchCannotTakeAVictimsHead` (client) | [k212](bugs/k212-quorum-on-a-hidden-branch.md) |
 | K211 | Public ports have no defence against floods from many addresses. Lying holders can turn their almanac pages off | open | expected to fail, for the first: `TestIdleConnectionsFromManyAddressesCloseNoSlowClientsUpload` (intake) | [threat-model](../docs/threat-model.md#limits-of-operation) |
 | K210 | Behind an outgoing proxy, the guard on a log's redirects does not stop DNS rebinding. `logs import` asks whatever addresses a list has | open | expected to fail, for the first: `TestARedirectsNameThatChangesItsAddressLeadsNoProxyInside` (source) | [threat-model](../docs/threat-model.md#limits-of-operation) |

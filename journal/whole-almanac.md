@@ -77,3 +77,9 @@ The runs differ by more than the steps do, though each round of three gains in a
 - The timing test has three relays, whose answers now wait for the heartbeat's rounds, 20 ms apart. That hides a look-up's time by itself, so the test shows less than it did.
 - The contents still list a page that every relay has dropped. A relay with a larger disk asks for 16 such pages of a log every ten minutes.
 - A relay's index takes about 40 MB of its heap, beside the shares in `host/memory.go`, which already add up to its limit. No run has filled all of those at once.
+
+## One editor, eighty homes
+
+The overloaded simulation of 480 nodes failed after these changes: 79 auditors had five forks within 1.3 s, and one had none after 10 s. It showed in all four runs.
+Each home had the whole quota for heads that came once, so 80 of them sent the log's editor 2,560 heads, of which it takes 32. The simulation charges 20 ms for each signature that a node is sent.
+Now each home has three even shares of the quota. In three runs, refuted forks were out in 0.7 to 1.7 s, and the capacity rose from about 795 heads a second to 920. The runs at full size were before this fix.
