@@ -21,7 +21,7 @@ Five mechanisms answered the one question who else has a public head: the settle
 ## The margin, or asking after every hand-in
 
 The strict form is commit 09cc9f39. It asks 3+f neighbours after each hand-in, at most 50 times a second, and has no beat.
-These are `cost/mature` at 11,000 hand-ins a second for 20 s, on one borrowed 32-core machine, in turn, on the product at 3ade77d5.
+These are `cost/mature` at 11,000 hand-ins a second for 20 s, on one borrowed 32-core machine, in turn, on the product at 13b8fab7.
 
 | Run | The host took | CPU for a hand-in | Frames | Median acknowledgement | In 2 s |
 |---|---|---|---|---|---|
@@ -53,7 +53,7 @@ That auditors' polls, 2 s apart, would miss half of the busiest log's heads, and
 
 The machine at hand was shared, and full. One 32-core machine was the smallest that could answer these.
 
-| Question | Answer, at 3ade77d5 |
+| Question | Answer, at 13b8fab7 |
 |---|---|
 | Does `cost/mature` hold from its first second? | Yes, in the three runs in which the host took 10% or less. 25,000 a second held too, in one run with 24% taken, at 0.58 ms. At 40,000 the host took 47%, and the rig was 28 s late. |
 | Do the sixty-relay scenarios pass on 21 of its cores? | All six did, once each, unchanged. The host took 1 to 6% more in four of them, and 34% in `young-forks`. |
