@@ -35,6 +35,11 @@ These are `cost/mature` at 11,000 hand-ins a second for 20 s, on one borrowed 32
 In the last three the rig itself was 13 to 29 s late, so they compare only roughly. The strict form has one clean run. It cost 27% more there, where a tenth was allowed, and twice as much on starved cores. The margin stays.
 Nobody has compared the two with 80 ms between zones, where the strict form adds that round trip to every hand-in.
 
+## What stands between this and 0.3 ms
+
+On an idle machine `cost/mature` takes [0.57 to 0.69 ms](../docs/performance.md), of which auditors have 0.06. The rest is the door.
+A profile of the busiest of twelve relays, before look-ups were made a seventh cheaper, had 40% in finding heads in pages, 13% in their proofs, 16% in accepting and closing connections, and 1.6% in the heartbeat's answers.
+
 ## What failed
 
 - **The first comparison measured something else.** At af7524f0, with 8 s of warm-up, all twelve runs of both forms collapsed, at 11,000 and at 50,000 a second: only 18 to 53% of heads ended at the door.
