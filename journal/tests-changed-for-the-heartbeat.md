@@ -90,3 +90,14 @@ Each row is one changed line, and one run of the nearest tests. The whole suite 
 No test sets the wall clock apart from the monotonic one, so that half of a word's age is unchecked.
 Every test that `docs/promises.md` and this journal's index name exists.
 The notes in `bugs/` on K105, K170, K239, K748 and K960 keep their tests' old names. The tables above give the successors.
+
+## Former names
+
+| At f30f5db8 | Now |
+|---|---|
+| `TestARecountSeesEachKindOfLossAtOnce` | `TestARoundSeesEachKindOfLossAtOnce` |
+| `TestARecountPassesSilentNeighbours` | `TestARoundPassesSilentNeighbours` |
+| `TestARecountThatWaitsForAnOpenCallHasTimeForItsOwn` | `TestARoundThatWaitsForAnOpenCallHasTimeForItsOwn` |
+| `TestManyHandInsDoNotPileUpBehindARecount` | `TestManyHandInsDoNotPileUpBehindARound` |
+| `TestAWipedHolderGetsItsPagesFromAuditorsThatHaveForgottenTheLease` | `TestAWipedHolderGetsItsPagesFromAuditorsThatHaveRestarted` |
+| `TestEarlierFormatsOpenWholeAndAreMarked5` | `TestEarlierFormatsOpenWholeAndAreMarked6` |
