@@ -65,10 +65,17 @@ func (ls *Logs) joinChecked(h, twin Head) Head {
 		return h
 	}
 	_, lines := cutAtBlankLine(twin.Bytes())
-	if joined, err := ls.Open(slices.Concat(h.Bytes(), bytes.TrimLeft(lines, "\n"))); err == nil && joined.ID() == h.ID() {
-		return joined
+	joined, err := ls.Open(slices.Concat(h.Bytes(), bytes.TrimLeft(lines, "\n")))
+	if err != nil || joined.ID() != h.ID() {
+		return h
 	}
-	return h
+	_, own := cutAtBlankLine(h.Bytes())
+	for line := range bytes.Lines(own) {
+		if !bytes.Contains(joined.Bytes(), line) {
+			return h
+		}
+	}
+	return joined
 }
 
 func cutAtBlankLine(raw []byte) (text, unsigned []byte) {

@@ -5,9 +5,13 @@ import (
 	"slices"
 )
 
-// maxSignatureChecks bounds the work that one head can cause. It leaves room
-// for a log that signs with two kinds of key and rotates both.
-const maxSignatureChecks = 4
+const (
+	// maxRepeats bounds the lines that name a key again. Anybody can collect many valid ones, so
+	// without it a head could cost more checks than its log has keys.
+	maxRepeats = 3
+	// maxKeptLines is how many lines the canonical form has. Released clients refuse more.
+	maxKeptLines = 4
+)
 
 // signature is a signature line that names one of the log's keys.
 type signature struct {
@@ -80,6 +84,7 @@ func (ls *Logs) parse(raw []byte) (*Log, checkpoint, error) {
 // ownSignatures picks the distinct lines that name one of the log's keys.
 func (l *Log) ownSignatures(lines []byte) ([]signature, error) {
 	var own []signature
+	repeats := 0
 	for len(lines) > 0 {
 		var line []byte
 		line, lines = cutLine(lines)
@@ -91,9 +96,13 @@ func (l *Log) ownSignatures(lines []byte) ([]signature, error) {
 		if s.key == nil || slices.ContainsFunc(own, same) {
 			continue
 		}
-		if own = append(own, s); len(own) > maxSignatureChecks {
-			return nil, refuse(Malformed, "a head may have at most %d signatures of its log", maxSignatureChecks)
+		if slices.ContainsFunc(own, func(o signature) bool { return o.key == s.key }) {
+			repeats++
 		}
+		if repeats > maxRepeats {
+			return nil, refuse(Malformed, "at most %d of a head's signatures may repeat a key of its log", maxRepeats)
+		}
+		own = append(own, s)
 	}
 	return own, nil
 }
@@ -119,11 +128,12 @@ func (l *Log) parseSignature(line []byte) (signature, error) {
 	return signature{}, nil
 }
 
-// verify checks all signatures, and keeps one for each key, in the order of
+// verify checks all signatures, and keeps one for each of the first keys in the order of
 // compareKeys, so that the order of the lines does not matter. The first gives the identity.
 func (l *Log) verify(c checkpoint, signatures []signature) (Head, error) {
 	slices.SortStableFunc(signatures, compareSignatures)
 	var h Head
+	kept := 1
 	for i, s := range signatures {
 		message, canonical, ok := s.key.verify(c, s.bytes)
 		switch {
@@ -132,10 +142,11 @@ func (l *Log) verify(c checkpoint, signatures []signature) (Head, error) {
 		case i == 0:
 			h = l.headOf(c, signature{s.key, canonical}, message)
 		case h.v.irregular || s.key.isIrregular(c, canonical): // Such a line stands alone.
-		case s.key != signatures[i-1].key && (!s.key.signsText() || bytes.Equal(c.text, h.Text())):
+		case kept < maxKeptLines && s.key != signatures[i-1].key && (!s.key.signsText() || bytes.Equal(c.text, h.Text())):
 			// A reader may know only this key. But its line must not make the head too long to take.
 			if more := appendSignatureLine(h.v.canonical, s.key.name, s.key.id, canonical); len(more) <= MaxSize {
 				h.v.canonical = slices.Clip(more)
+				kept++
 			}
 		}
 	}

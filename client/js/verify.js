@@ -6,7 +6,7 @@ import { COSIGNATURE, ED25519, ML_DSA, RFC6962, newKey, parseLogKey } from "./ke
 import { SHA224 } from "./sha224.js";
 
 const EMPTY_ROOT = "47DEQpj8HBSa+/TImW+5JCeuQeRkm5NMpJWZG3hSuFU=";
-const MAX_SIGNATURES = 4, MAX_PROOF = 128, SIGNATURE_BYTES = 64 << 10, MAX_HELD = 16 << 20;
+const MAX_REPEATS = 3, MAX_KEPT_LINES = 4, MAX_PROOF = 128, SIGNATURE_BYTES = 64 << 10, MAX_HELD = 16 << 20;
 // An outsized head is taken only within evidence.
 const ORDINARY = { bits: 62n, bytes: 64 << 10 }, OUTSIZED = { bits: 64n, bytes: 1 << 20 };
 // MD5 and SHA-1 would let a stranger move a signature to another head.
@@ -184,8 +184,9 @@ export class Logs {
     if (head.size === 0n && head.root !== EMPTY_ROOT) throw new Error("a tree of size 0 must have the root of the empty tree");
     const keys = await this.#keysOf(origin), named = (lines, id) => keys.flatMap((key) => signaturesBy(key, lines, key[id]).map((signature) => ({ key, signature })));
     const regular = named(lines, "id"), own = regular.length > 0 ? regular : named(lines.slice(0, 1), "irregularID");
-    if (own.length === 0 || own.length > MAX_SIGNATURES) throw new Error(`want 1 to ${MAX_SIGNATURES} signatures by known keys of this log`);
-    let kept;
+    if (own.length === 0) throw new Error("no signature line names a known key of this log");
+    if (own.length - new Set(own.map(({ key }) => key)).size > MAX_REPEATS) throw new Error(`at most ${MAX_REPEATS} of a head's signatures may repeat a key of its log`);
+    let kept, keptLines = 1;
     for (const [i, { key, signature }] of own.entries()) {
       const canonical = await (own === regular ? verifyHead : verifyIrregular)(key, head, signature);
       if (!canonical) throw new Error("the log's signature does not verify");
@@ -194,7 +195,10 @@ export class Logs {
       const irregular = key.kind === RFC6962 ? canonical[8] !== TLS_SHA256 : signsText(key) && own !== regular; // Such a line stands alone.
       const line = signatureLine(key.name, irregular ? key.irregularID : key.id, canonical);
       if (i === 0) [kept, head.checkpoint] = [irregular ? null : signed, `${signed}\n${line}`];
-      else if (!irregular && key !== own[i - 1].key && kept && (signed === kept || !signsText(key)) && utf8(head.checkpoint + line).length <= ORDINARY.bytes) head.checkpoint += line;
+      else if (keptLines < MAX_KEPT_LINES && !irregular && key !== own[i - 1].key && kept && (signed === kept || !signsText(key)) && utf8(head.checkpoint + line).length <= ORDINARY.bytes) {
+        head.checkpoint += line;
+        keptLines++;
+      }
     }
     if (utf8(head.checkpoint).length > limits.bytes) throw new Error("the head is too large for the network to carry");
     return head;
