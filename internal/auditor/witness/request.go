@@ -36,8 +36,8 @@ func parseRequest(body []byte) (r request, err error) {
 	}
 	for i, line := range lines[1:] {
 		hash, err := tlog.ParseHash(line)
-		if err != nil {
-			return r, fmt.Errorf("line %d is not a base64 hash", i+2)
+		if err != nil || hash.String() != line {
+			return r, fmt.Errorf("line %d is not a hash in canonical base64", i+2)
 		}
 		r.proof = append(r.proof, hash)
 	}
