@@ -62,3 +62,5 @@ The machine at hand was shared, and full. One 32-core machine was the smallest t
 |---|---|
 | Does `cost/mature` hold from its first second? | Yes, in the three runs in which the host took 10% or less. 25,000 a second held too, in one run with 24% taken, at 0.58 ms. At 40,000 the host took 47%, and the rig was 28 s late. |
 | Do the sixty-relay scenarios pass on 21 of its cores? | All six did, once each, unchanged. The host took 1 to 6% more in four of them, and 34% in `young-forks`. |
+
+Nine machines in three sites can answer one more: which form is cheaper, and holds up better, with 80 ms between zones?
