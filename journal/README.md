@@ -9,7 +9,6 @@ Stricter checks found those with R, and following leads or testing fixes those w
 
 | Id | What happens | State | Test | Journal |
 |---|---|---|---|---|
-| K970 | Two neighbours that withhold their word for one public head see a question whenever it is handed in | open | expected to fail: `TestNeighboursThatWithholdAWordDoNotSeeWhenItsHeadIsHandedIn` (sim) | [K970](bugs/k970-withheld-word.md) |
 | K951 | A site that cannot call out, and has an auditor but no crowd, keeps its forks until it can | open; no fix tried | expected to fail: `TestAForkGetsOutOfASiteThatHasAnAuditor` (sim) | [K951](bugs/k951-a-site-with-an-auditor.md) |
 | K950 (rest) | Relays that are cut off with an auditor give an all-clear once it restarts, unless a steady link had heard that it is outnumbered | open | expected to fail, for one of three ways: `TestRelaysThatAreCutOffWithAStartingAuditorGiveNoAllClear` (sim) | [K950](bugs/k950-cut-off-with-an-auditor.md) |
 | K942 | A retired log has no pollen once it is listed again, if its auditors left while it was unlisted | open; no fix tried | expected to fail: `TestThePollenOfARetiredLogOutlivesAuditorsThatLeaveWhileItIsUnlisted` (sim) | [K942](bugs/k942-pollen-of-a-relisted-log.md) |
@@ -143,6 +142,7 @@ The [threat model](../docs/threat-model.md#what-no-design-avoids) argues that no
 
 | Id | What happens | State | Test | Journal |
 |---|---|---|---|---|
+| K970 | Two neighbours that withheld their word for one public head saw a question whenever it was handed in | fixed: it takes three | `TestNeighboursThatWithholdAWordDoNotSeeWhenItsHeadIsHandedIn` (sim) | [K970](bugs/k970-withheld-word.md) |
 | K961 | A poll before a restarted auditor had read its pledges took back a report of withholding | fixed | `TestAPollBeforeThePledgesAreReadEndsNoStall` (mirror) | [K961](bugs/k961-a-poll-before-the-pledges.md) |
 | K180 | Logs took equal turns in a backlog, so the busiest log's heads could wait five minutes on a slow road | fixed | `TestLaterHeadsOfOtherLogsKeepNoBusyLogsHeadForFiveMinutes` (backlog) | [retry](retry-must-not-multiply.md) |
 | K960 | Nearly each hand-in made a recount of its own, which added to a collapse of sixty relays on a slow machine (caused by K170's fix) | fixed; with too few cores they still collapse (K48) | `TestARelayWithClientsAsksOnceASecondHoweverManyTheyAre` (heartbeat) | [K960](bugs/k960-a-recount-for-each-hand-in.md) |

@@ -48,7 +48,7 @@ A profile of the busiest of twelve relays, before look-ups were made a seventh c
 - **One bad round stopped settling.** The settler used the test by which custody frees a head, which wants words newer than the last round that found too few. A flood of waiting hand-ins kept every word too old, and the pollen stood still. An independent check found it.
 - **A liar that always had more** was called 50 times a second for ever. The same check found that.
 - **The newest key came last** when a neighbour vouched for thousands at once. A round now waits for the rest of a list, rather than seal its head.
-- **[K970](bugs/k970-withheld-word.md) is open.** Waiting for the next beat would hide it, but the rule says to ask at once, and at a busy relay a second's wait would overflow into custody whenever pages are merged.
+- **A head without its margin asked all neighbours,** which showed two liars when it was handed in ([K970](bugs/k970-withheld-word.md)).
 
 ## Wrong guess
 

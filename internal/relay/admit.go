@@ -94,7 +94,7 @@ func (r *Relay) makeDurable(ctx context.Context, in intake.HandIn, climbers []cl
 	var round heartbeat.Round
 	asks := len(doubtful) > 0 && ready && ctx.Err() == nil
 	if asks { // The round runs while the others are sealed.
-		round = r.heartbeat.Ask()
+		round = r.askFor(doubtful)
 	}
 	taken = r.sendUp(ctx, in, climbers, t, ready)
 	if !asks {

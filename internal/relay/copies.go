@@ -32,6 +32,15 @@ func (r *Relay) keyOfPaged(h head.Head, page almanac.Digest) (key heartbeat.Key,
 	return key, false
 }
 
+// askFor begins the round that is to confirm the heads' copies.
+func (r *Relay) askFor(heads []publicHead) heartbeat.Round {
+	keys := make([]heartbeat.Key, len(heads))
+	for i, h := range heads {
+		keys[i] = h.key
+	}
+	return r.heartbeat.AskFor(keys)
+}
+
 // unconfirmed waits for a round, and returns the heads whose copies it has not found.
 func (r *Relay) unconfirmed(ctx context.Context, client visitor.ID, round heartbeat.Round, heads []publicHead) (lacking []climber) {
 	defer timing.Copies.Since(time.Now())

@@ -2,7 +2,6 @@ package sim_test
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -10,7 +9,6 @@ import (
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/host"
-	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/rig/simlog"
@@ -66,10 +64,8 @@ func TestNeighboursThatWithholdAWordDoNotSeeWhenItsHeadIsHandedIn(t *testing.T) 
 			}
 			return questions.Load()
 		}
-		var symptom error
 		if usual, got := questionsFor(other), questionsFor(watched); got > usual+handIns/2 {
-			symptom = fmt.Errorf("%d hand-ins of it bring a liar %d questions, and as many of another head %d", handIns, got, usual)
+			t.Errorf("%d hand-ins of it bring a liar %d questions, and as many of another head %d", handIns, got, usual)
 		}
-		knownbug.Expect(t, "K970", symptom)
 	})
 }

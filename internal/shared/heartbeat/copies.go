@@ -105,7 +105,7 @@ func (r Round) more() <-chan struct{} {
 	h.mu.RLock()
 	advanced, isOpen, isTimely := h.advanced, h.chosenFor < r.number, h.chosenFor < r.number
 	for _, n := range h.asked {
-		if n.tried < r.number || n.hasMore {
+		if n.tried < r.number && r.number <= h.dueFor(n) || n.hasMore {
 			isOpen, isTimely = true, isTimely || n.down.IsZero()
 		}
 	}

@@ -45,6 +45,8 @@ type neighbour struct {
 	conn  *peer.Connection
 	// tried is the last round in which a call began that has ended, and answeredIn the one in which its last answer came.
 	tried, answeredIn uint64
+	// picked is the last round that was only for it and a few others.
+	picked uint64
 	// calling is when the open call began, down when it last was late or failed, and moreAt when to fetch more of its list.
 	calling, down, moreAt time.Time
 }
@@ -58,6 +60,8 @@ func (n *neighbour) isFresh(now time.Time) bool {
 type rounds struct {
 	// latest is the number of the last round, chosenFor the last whose neighbours are chosen, and lacking the last that found too few copies.
 	latest, chosenFor, lacking uint64
+	// forAll is the last round that was for all who are asked.
+	forAll uint64
 	// ends is the end of the latest round, and wideUntil that of the last one for the door.
 	ends, wideUntil time.Time
 	extra           int
@@ -74,10 +78,14 @@ type Round struct {
 }
 
 // Ask begins a round with enough neighbours for the margin. It does not block.
-func (h *Heartbeat) Ask() Round { return h.begin(true) }
+func (h *Heartbeat) Ask() Round { return h.begin(true, nil) }
 
 // AskQuorum begins a round with no more neighbours than a head needs.
-func (h *Heartbeat) AskQuorum() Round { return h.begin(false) }
+func (h *Heartbeat) AskQuorum() Round { return h.begin(false, nil) }
+
+// AskFor begins a round for a hand-in's keys. If fresh words give each a quorum, it calls only those who gave them.
+// Otherwise liars could withhold their word for one key, and see a question whenever that is handed in.
+func (h *Heartbeat) AskFor(keys []Key) Round { return h.begin(true, keys) }
 
 // Widen adds neighbours to the next rounds, for when the nearest lack a head.
 func (h *Heartbeat) Widen(extra int) {
@@ -88,16 +96,44 @@ func (h *Heartbeat) Widen(extra int) {
 	}
 }
 
-func (h *Heartbeat) begin(wide bool) Round {
+func (h *Heartbeat) begin(wide bool, keys []Key) Round {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.latest, h.ends = h.latest+1, time.Now().Add(roundLimit)
 	if wide {
 		h.wideUntil = h.ends
 	}
+	picked := h.freshQuorums(keys)
+	if picked == 0 {
+		h.forAll = h.latest
+	}
+	for _, n := range h.asked {
+		if n.bit&picked != 0 {
+			n.picked = h.latest
+		}
+	}
 	h.due.Raise()
 	return Round{h, h.latest, h.ends}
 }
+
+// freshQuorums gives the bits of the asked neighbours with a fresh word for any key, or zero if a key has too few. It needs h.mu.
+func (h *Heartbeat) freshQuorums(keys []Key) (bits uint64) {
+	r, now := h.ring(), time.Now()
+	counts := func(n *neighbour) bool { return n.isFresh(now) && n.down.IsZero() && slices.Contains(h.asked, n) }
+	for _, key := range keys {
+		names := h.holdersOf(make([]string, 0, MostAsked), key, r, counts)
+		if !r.quorum.IsMetBy(names) {
+			return 0
+		}
+		for _, name := range names {
+			bits |= h.neighbours[name].bit
+		}
+	}
+	return bits
+}
+
+// dueFor gives the last round for which a neighbour is to be called. It needs h.mu.
+func (h *Heartbeat) dueFor(n *neighbour) uint64 { return max(h.forAll, n.picked) }
 
 func (h *Heartbeat) callNeighbours(ctx context.Context) {
 	var calls sync.WaitGroup
@@ -124,7 +160,7 @@ func (h *Heartbeat) nextCalls() (round uint64, next []*neighbour, pause time.Dur
 	if now.Before(h.ends.Add(roundLimit)) {
 		h.choose()
 		for _, n := range h.asked {
-			if n.tried < h.latest {
+			if n.tried < h.dueFor(n) {
 				add(n)
 			}
 			if left := lateAfter - now.Sub(n.calling); left > 0 {
@@ -154,7 +190,8 @@ func (h *Heartbeat) choose() {
 	}
 	var live, useful []string
 	var down []*neighbour
-	h.asked = h.asked[:0]
+	before := h.asked
+	h.asked = make([]*neighbour, 0, len(before))
 	for _, node := range r.after {
 		if len(useful) == wanted || len(live) == MostAsked {
 			break
@@ -178,6 +215,11 @@ func (h *Heartbeat) choose() {
 	}
 	if len(useful) < wanted || !r.quorum.IsMetBy(live) {
 		h.asked = append(h.asked, down[:min(len(down), MostAsked)]...)
+	}
+	for _, n := range before {
+		if n.heard < n.picked && !slices.Contains(live, n.name) { // Others must answer in its place.
+			h.forAll = max(h.forAll, n.picked)
+		}
 	}
 	h.chosenFor = h.latest
 	h.advance()
@@ -218,7 +260,7 @@ func (h *Heartbeat) call(ctx context.Context, n *neighbour, round uint64) {
 	if n.hasMore { // Resting as long as the call took leaves half of a slow link free.
 		n.moreAt = time.Now().Add(time.Since(asked))
 	}
-	if round < h.latest || n.hasMore {
+	if round < h.dueFor(n) || n.hasMore {
 		h.due.Raise()
 	}
 	h.advance()
