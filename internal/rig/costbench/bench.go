@@ -104,8 +104,10 @@ func eventually(ctx context.Context, try func() error) error {
 	}
 }
 
+var web http.Client
+
 func get(url string) ([]byte, error) {
-	response, err := http.Get(url)
+	response, err := web.Get(url)
 	if err != nil {
 		return nil, err
 	}

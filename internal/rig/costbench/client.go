@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"crypto/tls"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -19,6 +20,7 @@ type client struct {
 	visitors int
 	from     netip.Addr // the connection's own address, if it matters
 	once     bool       // each request has a connection of its own
+	tls      *tls.Config
 	conn     net.Conn
 	reader   *bufio.Reader
 	request  []byte
@@ -43,6 +45,9 @@ func (c *client) connect() error {
 		return err
 	}
 	c.conn = conn
+	if c.tls != nil {
+		c.conn = tls.Client(conn, c.tls)
+	}
 	c.reader.Reset(c.conn)
 	return nil
 }

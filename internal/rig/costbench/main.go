@@ -19,6 +19,9 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"keelstone.example/treepollen/internal/rig/scenario"
+	"keelstone.example/treepollen/internal/rig/simlog"
 )
 
 // A row is one line of the cost table.
@@ -34,7 +37,10 @@ var rows = []row{
 	{"auditor", newHeads{atAuditors: true}.measure},
 	{"auditor-known", newHeads{atAuditors: true, known: true}.measure},
 	{"settled", measureSettled},
-	{"target", measureTarget},
+	{"target", standard{cold: true, ways: []way{{name: "paced", paced: true}}}.measure},
+	{"mature", standard{ways: []way{{name: "busy"}, {name: "paced", paced: true}, {name: "kept-alive", keptAlive: true}, {name: "256-heads", heads: 256}}}.measure},
+	{"mature-tls", standard{tls: true, ways: []way{{name: "busy"}}}.measure},
+	{"mature-ecdsa", standard{api: simlog.StaticCT, ways: []way{{name: "busy"}, {name: "ct-json", ctJSON: true}}}.measure},
 	{"overload", overload{}.measure},
 	{"overload-nginx", overload{nginx: true}.measure},
 	{"empty-disk", measureEmptyDisk},
@@ -42,7 +48,9 @@ var rows = []row{
 
 type options struct {
 	product, profiles    string
-	duration             time.Duration
+	stores               string
+	ways                 []string
+	duration, history    time.Duration
 	relayCount, window   int
 	rate, nodeCores      int
 	firstCore, firstPort int
@@ -94,7 +102,13 @@ func parseFlags(args []string) (o options, chosen []row, err error) {
 	flags.StringVar(&o.profiles, "profiles", "", "a folder for the measured node's CPU profile of each row")
 	flags.DurationVar(&o.duration, "duration", 30*time.Second, "how long a load is measured, after its warm-up")
 	flags.IntVar(&o.relayCount, "relays", 12, "the relays in the network")
-	flags.IntVar(&o.rate, "rate", 1650, "the hand-ins a second of the row target")
+	flags.IntVar(&o.rate, "rate", 1650, "the hand-ins a second of clients that are paced")
+	flags.Func("ways", "measure only these ways of the mature rows: busy, paced, kept-alive, 256-heads, ct-json", func(list string) error {
+		o.ways = strings.Split(list, ",")
+		return nil
+	})
+	flags.DurationVar(&o.history, "history", scenario.Oldest, "the age of the oldest heads, and of the almanac, in the rows target and mature")
+	flags.StringVar(&o.stores, "stores", "", "a folder that keeps the almanac's pages for later runs, on the file system of TMPDIR")
 	flags.IntVar(&o.window, "window", 6_000_000, "the public heads in a full window")
 	flags.Int64Var(&o.spacing, "spacing", 1, "entries from one old head to the next; from 256 up, each costs its log a tile")
 	flags.IntVar(&o.nodeCores, "cores", 1, "the cores of the measured relay")

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -25,6 +26,7 @@ type node struct {
 	nodedir.Member
 	addr, metrics, cores string
 	process              *procs.Process
+	tls                  *tls.Config // of its clients
 }
 
 // initNetwork goes through the product's own commands, so that -product may be another release.
@@ -109,7 +111,7 @@ func (n *node) getJSON(path string, answer any) error {
 func (n *node) follows() error {
 	var status api.Status
 	err := n.getJSON("/v1/status", &status)
-	if err == nil && (!status.Ready || slices.ContainsFunc(status.Logs, func(log api.LogStatus) bool { return log.Size < logSize })) {
+	if err == nil && (!status.Ready || slices.ContainsFunc(status.Logs, func(log api.LogStatus) bool { return log.Size == 0 })) {
 		err = fmt.Errorf("%s does not follow the logs: %+v", n.Name, status)
 	}
 	return err

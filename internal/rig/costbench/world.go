@@ -35,16 +35,22 @@ type world struct {
 }
 
 func newWorld(spacing int64) *world {
-	w, mux := &world{epoch: time.Now().Truncate(time.Second), spacing: spacing}, http.NewServeMux()
+	w := &world{epoch: time.Now().Truncate(time.Second), spacing: spacing}
 	for i := range headsPerHandIn {
 		config := simlog.Config{Origin: fmt.Sprintf("notes.example/log-%d", i), Size: logSize, Rate: 1, Epoch: w.epoch, KeepRequests: 1}
 		w.notes = append(w.notes, simlog.New(config))
 		config.Origin, config.API = fmt.Sprintf("ct.example/log-%d", i), simlog.StaticCT
 		w.ct = append(w.ct, simlog.New(config))
 	}
+	return w.serve(func(string) int { return 36_000 })
+}
+
+// serve starts the logs, each with a budget of heads an hour.
+func (w *world) serve(budgetOf func(origin string) int) *world {
 	var configs []head.LogConfig
+	mux := http.NewServeMux()
 	for _, log := range w.all() {
-		configs = append(configs, head.LogConfig{Origin: log.Origin(), Key: log.Key()})
+		configs = append(configs, head.LogConfig{Origin: log.Origin(), Key: log.Key(), HeadsPerHour: budgetOf(log.Origin())})
 		mux.Handle("/"+log.Origin()+"/", http.StripPrefix("/"+log.Origin(), log))
 	}
 	w.logs = must.Get(head.NewLogs(configs)).WithVerifier(quickverify.Ed25519)
@@ -56,7 +62,8 @@ func (w *world) all() []*simlog.Log { return slices.Concat(w.notes, w.ct) }
 
 func (w *world) logsFile() (file []byte) {
 	for _, log := range w.all() {
-		file = append(file, log.TOML(w.server.URL+"/"+log.Origin()+"/", 36_000)+"\n"...)
+		listed, _ := w.logs.ByOrigin(log.Origin())
+		file = append(file, log.TOML(w.server.URL+"/"+log.Origin()+"/", listed.HeadsPerHour)+"\n"...)
 	}
 	return file
 }
