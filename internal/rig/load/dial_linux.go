@@ -33,6 +33,8 @@ type socket struct {
 	fd       rawsocket.FD
 	deadline time.Time
 	asked    bool // from a write until the next read
+	far      bool // its last answer took several polls
+	polled   bool // the poller knows it
 }
 
 func (s *socket) Write(p []byte) (sent int, err error) {
@@ -40,7 +42,7 @@ func (s *socket) Write(p []byte) (sent int, err error) {
 		var n int
 		n, err = s.fd.Send(p[sent:], false)
 		if sent += n; errors.Is(err, rawsocket.ErrWouldBlock) {
-			err = sockets.await(s.fd, unix.EPOLLOUT, s.deadline)
+			err = sockets.await(s, unix.EPOLLOUT)
 		} else if sent == len(p) {
 			break
 		}
@@ -51,13 +53,18 @@ func (s *socket) Write(p []byte) (sent int, err error) {
 func (s *socket) Read(p []byte) (int, error) {
 	if s.asked {
 		s.asked = false
-		time.Sleep(pollRest) // By then most answers are there, and need no poller.
+		defer func(began time.Time) { s.far = time.Since(began) > 3*pollRest }(time.Now())
+		if s.far {
+			_ = sockets.await(s, unix.EPOLLIN) // The next wait repeats an error.
+		} else {
+			time.Sleep(pollRest) // By then most answers are there, and need no poller.
+		}
 	}
 	for {
 		if n, err := s.fd.Read(p); !errors.Is(err, rawsocket.ErrWouldBlock) {
 			return n, err
 		}
-		if err := sockets.await(s.fd, unix.EPOLLIN, s.deadline); err != nil {
+		if err := sockets.await(s, unix.EPOLLIN); err != nil {
 			return 0, err
 		}
 	}

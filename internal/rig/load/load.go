@@ -33,7 +33,6 @@ const (
 	maxConnections = 512
 	// siteConnections is what all drivers together open to one relay: max_conns in examples/nginx.
 	siteConnections = 850
-	maxUnderWay     = 100_000
 	// ratePerClock is how many arrivals a second one goroutine schedules.
 	ratePerClock = 10_000
 	// membershipMargin keeps clients away from what has only just joined or is about to leave.
@@ -141,38 +140,6 @@ func (c *Clients) Bytes() (sum int64) {
 		sum += r.pool.bytes.Load() + r.collecting.bytes.Load()
 	}
 	return sum
-}
-
-// arrive is a Poisson process at a share of the scenario's rate.
-func (c *Clients) arrive(ctx context.Context, random *rand.Rand, share float64) {
-	const longestGap = 100 * time.Millisecond // then the rate is looked up again
-	s := c.config.Plan.Scenario
-	for due := time.Now(); ctx.Err() == nil; {
-		gap := random.ExpFloat64() / (share * s.Load.RateAt(due.Sub(c.config.Zero)))
-		arrives := gap < longestGap.Seconds()
-		due = due.Add(time.Duration(min(gap, longestGap.Seconds()) * float64(time.Second)))
-		time.Sleep(time.Until(due))
-		if arrives {
-			c.launch(ctx, c.draw(random, due))
-		}
-	}
-}
-
-func (c *Clients) launch(ctx context.Context, h *handIn) {
-	if h.relay == nil {
-		return // no relay is in the directory for long enough
-	}
-	if c.underWay.Load() >= maxUnderWay {
-		c.measure(h, shed)
-		return
-	}
-	c.underWay.Add(1)
-	c.handIns.Go(func() {
-		defer c.underWay.Add(-1)
-		if h.heads = c.drawHeads(h); len(h.heads) > 0 {
-			c.measure(h, c.deliver(ctx, h))
-		}
-	})
 }
 
 func (c *Clients) draw(random *rand.Rand, due time.Time) *handIn {

@@ -16,7 +16,7 @@ const (
 	firstTry ending = iota
 	retried
 	failed
-	shed // the driver had too many under way to start it
+	shed // the driver had too many under way, or was too far behind, to start it
 )
 
 // Counts tallies the hand-ins that were due during the scenario's duration.
@@ -27,7 +27,7 @@ type Counts struct {
 	Retried      int64 `json:"retried"`    // of those acknowledged
 	InTime       int64 `json:"in_time"`    // of those acknowledged, within the scenario's ack_within
 	Unanswered   int64 `json:"unanswered"` // the first relay was down, or silent for too long
-	Shed         int64 `json:"shed"`       // never sent, because the driver had too many under way
+	Shed         int64 `json:"shed"`       // never sent, because the driver had too many under way or was too far behind
 }
 
 // A Tally is the counts and latencies of the hand-ins that went first to one relay.

@@ -1,7 +1,6 @@
 package load
 
 import (
-	"errors"
 	"os"
 	"sync"
 	"time"
@@ -9,7 +8,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"keelstone.example/treepollen/internal/machine/must"
-	"keelstone.example/treepollen/internal/machine/rawsocket"
 )
 
 const (
@@ -37,23 +35,26 @@ func (w waiter) isLate(now time.Time) bool { return !w.deadline.IsZero() && now.
 
 var sockets poller
 
-// await returns once the socket may be ready or broken, or else at the deadline, if that is not zero.
-func (p *poller) await(fd rawsocket.FD, events uint32, deadline time.Time) error {
-	w := waiter{deadline, make(chan struct{})}
-	p.add(int32(fd), w)
-	event := unix.EpollEvent{Events: events | unix.EPOLLONESHOT, Fd: int32(fd)}
-	err := unix.EpollCtl(p.epoll, unix.EPOLL_CTL_ADD, int(fd), &event)
-	if errors.Is(err, unix.EEXIST) {
-		err = unix.EpollCtl(p.epoll, unix.EPOLL_CTL_MOD, int(fd), &event)
-	}
-	if err != nil {
-		p.wake(event)
-		return err
-	}
-	if <-w.woken; w.isLate(time.Now()) {
+// await returns once the socket may be ready or broken, or its deadline has passed. It fails only if that was
+// before the call, so a driver that was held up looks at the socket again before it takes a relay for silent.
+func (p *poller) await(s *socket, events uint32) error {
+	w := waiter{s.deadline, make(chan struct{})}
+	if w.isLate(time.Now()) {
 		return os.ErrDeadlineExceeded
 	}
-	return nil
+	p.add(int32(s.fd), w)
+	event, change := unix.EpollEvent{Events: events | unix.EPOLLONESHOT, Fd: int32(s.fd)}, unix.EPOLL_CTL_ADD
+	if s.polled {
+		change = unix.EPOLL_CTL_MOD
+	}
+	s.polled = true
+	err := unix.EpollCtl(p.epoll, change, int(s.fd), &event)
+	if err != nil {
+		p.wake(event)
+	}
+	<-w.woken
+	runnable.Add(-1)
+	return err
 }
 
 func (p *poller) add(fd int32, w waiter) {
@@ -85,10 +86,15 @@ func (p *poller) wake(ready ...unix.EpollEvent) {
 	defer p.mu.Unlock()
 	for _, event := range ready {
 		if w, waits := p.waiting[event.Fd]; waits {
-			delete(p.waiting, event.Fd)
-			close(w.woken)
+			p.release(event.Fd, w)
 		}
 	}
+}
+
+func (p *poller) release(fd int32, w waiter) {
+	delete(p.waiting, fd)
+	runnable.Add(1)
+	close(w.woken)
 }
 
 // sweep ends the waits that are late, and reports whether any is left. If not, the next one starts the poller again.
@@ -98,8 +104,7 @@ func (p *poller) sweep() bool {
 	now := time.Now()
 	for fd, w := range p.waiting {
 		if w.isLate(now) {
-			delete(p.waiting, fd)
-			close(w.woken)
+			p.release(fd, w)
 		}
 	}
 	p.running = len(p.waiting) > 0
