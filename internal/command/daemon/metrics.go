@@ -14,7 +14,7 @@ import (
 
 // registerMetrics adds what only the process knows. Each mechanism has its own.
 func (n *node) registerMetrics(ready func() bool) {
-	n.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), timing.Histograms)
+	n.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), timing.Histograms, peer.MethodFrames)
 	gauge := func(name, help string, value func() float64) {
 		n.registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "treepollen_" + name, Help: help}, value))
 	}

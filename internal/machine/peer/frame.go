@@ -134,8 +134,7 @@ func writeUntilDry(conn stepWriter, f frame, queue <-chan frame) error {
 		if err := f.writeTo(w); err != nil {
 			return err
 		}
-		SentFrames.Add(1)
-		SentBytes.Add(int64(frameHeaderSize + len(f.method) + len(f.body)))
+		f.count()
 		if f.taken != nil {
 			close(f.taken)
 		}
