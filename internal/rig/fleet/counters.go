@@ -8,10 +8,12 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"time"
 
 	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/procs"
+	"keelstone.example/treepollen/internal/rig/plan"
 	"keelstone.example/treepollen/internal/rig/procstat"
 	"keelstone.example/treepollen/internal/rig/timeline"
 )
@@ -73,11 +75,7 @@ func (n *node) advance(ctx context.Context, last *reading) (since timeline.Inter
 	if times, err := procstat.ReadTimes(last.process.Pid()); err == nil {
 		since.Times, last.times = times.Since(last.times), times
 	}
-	var metrics timeline.Metrics
-	err := n.askPrivately(context.WithoutCancel(ctx), "/metrics", 5*time.Second, func(body io.Reader) (err error) {
-		metrics, err = timeline.Parse(body)
-		return err
-	})
+	metrics, err := n.metrics(context.WithoutCancel(ctx))
 	if err != nil {
 		return since, false
 	}
@@ -86,6 +84,19 @@ func (n *node) advance(ctx context.Context, last *reading) (since timeline.Inter
 	}
 	last.metrics, last.unknown = metrics, false
 	return since, true
+}
+
+// Metrics asks one of this machine's nodes for its metrics.
+func (f *Fleet) Metrics(ctx context.Context, planned *plan.Node) (timeline.Metrics, error) {
+	return f.nodes[slices.IndexFunc(f.nodes, func(n *node) bool { return n.Node == planned })].metrics(ctx)
+}
+
+func (n *node) metrics(ctx context.Context) (metrics timeline.Metrics, err error) {
+	err = n.askPrivately(ctx, "/metrics", 5*time.Second, func(body io.Reader) (err error) {
+		metrics, err = timeline.Parse(body)
+		return err
+	})
+	return metrics, err
 }
 
 func (n *node) askPrivately(ctx context.Context, path string, limit time.Duration, read func(io.Reader) error) error {

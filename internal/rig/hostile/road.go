@@ -10,6 +10,7 @@ import (
 	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/rig/frames"
+	"keelstone.example/treepollen/internal/rig/record"
 	"keelstone.example/treepollen/internal/shared/flow"
 	"keelstone.example/treepollen/internal/shared/flow/runner"
 )
@@ -60,6 +61,7 @@ func (r *Relay) swallowForks() {
 		coming = func(lane frames.Lane, p *runner.Part) {
 			for _, offer := range p.Offers {
 				if log := r.forkedLog(offer.Head); log != nil {
+					r.noteSwallowed(offer.Head)
 					offer.Head = log.HeadAt(log.Config().Epoch).Note
 					swallowed.Store(place{lane, offered[lane]}, nil)
 				}
@@ -73,6 +75,13 @@ func (r *Relay) swallowForks() {
 			})
 		}
 	})
+}
+
+func (r *Relay) noteSwallowed(note []byte) {
+	const most = 10_000 // A flood of forgeries looks like forks.
+	if r.record != nil && r.swallowed.Add(1) <= most {
+		r.record.Step(record.Step{Head: record.RefOf(note), Node: r.env.Self, What: record.Swallowed, At: time.Now()})
+	}
 }
 
 // longestFrameStall is short of the silence at which a peer would give the link up.

@@ -118,4 +118,5 @@ func (r *Record) Merge(part *Record) {
 	r.Lookups = append(r.Lookups, part.Lookups...)
 	r.Roots = append(r.Roots, part.Roots...)
 	r.Asked = append(r.Asked, part.Asked...)
+	r.Steps = append(r.Steps, part.Steps...)
 }

@@ -58,6 +58,7 @@ type Record struct {
 	Lookups   []Lookup   `json:"lookups,omitempty"`
 	Roots     []Root     `json:"roots,omitempty"`
 	Asked     []Asked    `json:"asked,omitempty"`
+	Steps     []Step     `json:"steps,omitempty"`
 }
 
 // The roles of nodes.
@@ -349,4 +350,20 @@ type Scan struct {
 	At    time.Time
 	Bytes int64
 	Found []string `json:",omitempty"` // "address in file"
+}
+
+// The steps of a fork's way that the rig can see.
+const (
+	HadRound  = "had a round"
+	Repeated  = "repeated some offer"
+	Swallowed = "swallowed it"
+	AskedLog  = "asked the log"
+)
+
+// Step is what a node did on a fork's way. It explains a time, and no promise rests on it.
+type Step struct {
+	Fork       string `json:",omitempty"`
+	Head       Ref    `json:",omitempty"` // the victim's, if the fork's name is not known
+	Node, What string
+	At         time.Time
 }

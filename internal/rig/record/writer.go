@@ -150,6 +150,9 @@ func (w *Writer) Root(r Root) { queue(w, &w.queued.Roots, r) }
 // Asked records what a log was asked.
 func (w *Writer) Asked(a Asked) { queue(w, &w.queued.Asked, a) }
 
+// Step records a step of a fork's way.
+func (w *Writer) Step(s Step) { queue(w, &w.queued.Steps, s) }
+
 // Scan records a search of a node's files.
 func (w *Writer) Scan(s Scan) { queue(w, &w.queued.Scans, s) }
 

@@ -32,8 +32,11 @@ func (r *Report) during(i int, nodes []fleet.Usage) (sum timeline.Interval, busy
 
 // handInsDuring sums up the hand-ins that were due in an interval.
 func (r *Report) handInsDuring(i int) load.Second {
-	second := func(i int) int { return min(int(time.Duration(i)*r.schedule.Length/time.Second), len(r.BySecond)) }
-	return load.SumSeconds(r.BySecond[second(i):second(i+1)])
+	return load.SumSeconds(r.secondsOf(i, 0, r.BySecond))
+}
+
+func (r *Report) endOf(i int) time.Duration {
+	return (time.Duration(i+1) * r.schedule.Length).Round(time.Second)
 }
 
 // worstForkOf is about the forks that were handed in during an interval.
@@ -56,13 +59,12 @@ func (r *Report) worstForkOf(i int) string {
 
 func (r *Report) writeIntervals(w io.Writer) {
 	seconds, allRelays, allAuditors := r.schedule.Length.Seconds(), r.honest(record.Relay), r.honest(record.Auditor)
-	until := func(i int) time.Duration { return (time.Duration(i+1) * r.schedule.Length).Round(time.Second) }
 	writeTable(w, "until\toffered/s\tin 1 s %\tin 2 s %\tworst fork\trequests/s\tat the door\toffers/s\treceipts/s\tbacklog\tspare\tround\ttrip\tframes/s", func(row rowWriter) {
 		for i := range r.schedule.Count {
 			relays, _ := r.during(i, allRelays)
 			auditors, _ := r.during(i, allAuditors)
 			handIns, v := r.handInsDuring(i), relays.Values
-			row("%v\t%.0f\t%.2f\t%.2f\t%s\t%.0f\t%s\t%.0f\t%.0f\t%.0f\t%.0f\t%v\t%v\t%.0f", until(i), float64(handIns.Offered)/seconds,
+			row("%v\t%.0f\t%.2f\t%.2f\t%s\t%.0f\t%s\t%.0f\t%.0f\t%.0f\t%.0f\t%v\t%v\t%.0f", r.endOf(i), float64(handIns.Offered)/seconds,
 				percent(handIns.Within[0], handIns.Offered), percent(handIns.Within[1], handIns.Offered), r.worstForkOf(i),
 				v["intake_hand_ins_total"]/seconds, doorShare(relays), v["road_offers_total"]/seconds, v["mix_receipts_total"]/seconds,
 				v["mix_backlog_heads"], v["mix_spare_heads"], short(relays.Phases[timing.Round.Name].Mean()), short(relays.Phases[timing.Trip.Name].Mean()),
@@ -76,7 +78,7 @@ func (r *Report) writeIntervals(w io.Writer) {
 			auditors, auditorsBusy := r.during(i, allAuditors)
 			machines := column(r.Machines, func(m timeline.Machine) procstat.Cores { return m.Intervals[i] })
 			handIns, rig := r.handInsDuring(i), rigDuring(i, r.Rig)
-			row("%v\t%.2f\t%.1f\t%.0f\t%.0f\t%.1f\t%.0f\t%.0f\t%.0f\t%.0f\t%.0f\t%.1f\t%v", until(i),
+			row("%v\t%.2f\t%.1f\t%.0f\t%.0f\t%.1f\t%.0f\t%.0f\t%.0f\t%.0f\t%.0f\t%.1f\t%v", r.endOf(i),
 				1000*(relays.CPU()+auditors.CPU()).Seconds()/float64(max(handIns.Offered, 1)),
 				relays.CPU().Seconds()/seconds, rank(relaysBusy, 0.5), rank(relaysBusy, 1),
 				auditors.CPU().Seconds()/seconds, rank(auditorsBusy, 0.5), rank(auditorsBusy, 1),

@@ -37,6 +37,7 @@ func (r *Report) writeLast(w io.Writer) {
 		fmt.Fprintf(w, "  %s (%s, %v old, at second %.0f) took %v: %v until an auditor held it, %v more for the proof, %v to spread\n",
 			f.Name, f.Shape, f.Age.Round(time.Second), f.Start.Sub(r.schedule.Zero).Seconds(), short(spread.Last),
 			short(f.HeldBy.First), short(first-f.HeldBy.First), short(spread.Last-first))
+		fmt.Fprintf(w, "    %s\n", r.wayOf(f))
 		end := f.Start.Add(spread.Last)
 		fmt.Fprintf(w, "    its relay, %s\n    the first auditor, %s\n    the last, %s\n",
 			r.explain(f.Relay, f.Start, end), r.explain(spread.FirstAt, f.Start, end), r.explain(spread.LastAt, f.Start, end))

@@ -23,11 +23,14 @@ func (r *Report) Table() string {
 	fmt.Fprintf(&b, "Where the time went: scenario %s, seed %d, %v\n", r.Scenario, r.Seed, r.Duration)
 	r.writeLimits(&b)
 	r.writeForkPhases(&b)
+	r.writeSwallowed(&b)
 	r.writePhases(&b)
+	r.writeMethods(&b)
 	r.writeRoles(&b)
 	r.writeMachines(&b)
 	r.writeLast(&b)
 	r.writeIntervals(&b)
+	r.writeDrivers(&b)
 	r.writeRigDelay(&b)
 	return b.String()
 }
@@ -134,6 +137,18 @@ func (r *Report) writePhases(w io.Writer) {
 		}
 	})
 	fmt.Fprintf(w, "Heads that ended at the door: %s\n", doorShare(total(r.honest(record.Relay)...)))
+}
+
+func (r *Report) writeMethods(w io.Writer) {
+	for _, role := range []string{record.Relay, record.Auditor} {
+		rates := map[string]float64{}
+		for name, frames := range total(r.honest(role)...).Values {
+			if method, ok := strings.CutSuffix(name, timeline.MethodFrames); ok {
+				rates[method] = frames / r.Duration.Seconds()
+			}
+		}
+		fmt.Fprintf(w, "Frames a second from all %ss, without the replies to calls: %s\n", role, largest(rates, 10))
+	}
 }
 
 func doorShare(relays timeline.Interval) string {

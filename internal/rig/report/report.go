@@ -45,6 +45,8 @@ type Report struct {
 
 	schedule timeline.Schedule
 	faults   []record.Fault
+	steps    map[string][]record.Step // by fork
+	drivers  []Part
 }
 
 // Judge reports on the run whose folders are dirs, or lie below them.
@@ -73,7 +75,13 @@ func Judge(dirs ...string) (*Report, error) {
 	r.BySecond, r.Fates, r.FollowOneIn = whole.Seconds, whole.Fates, whole.FollowOneIn
 	r.Limits, r.Machines, r.Rig = whole.Limits, whole.Hosts, whole.Rig
 	r.schedule, r.faults = timeline.Cut(whole.Until.Add(-r.Duration), r.Duration), spans(facts)
-	targeted := slices.DeleteFunc(whole.Tallies, func(t load.Tally) bool { return !slices.Contains(whole.Targets, t.Relay) })
+	r.steps = stepsOf(facts)
+	for _, machine := range whole.Drivers {
+		if driver, finished := parts[machine]; finished {
+			r.drivers = append(r.drivers, driver)
+		}
+	}
+	targeted := slices.DeleteFunc(slices.Clone(whole.Tallies), func(t load.Tally) bool { return !slices.Contains(whole.Targets, t.Relay) })
 	if r.Targeted, err = load.Sum(targeted); err != nil {
 		return nil, err
 	}
@@ -120,7 +128,7 @@ func (p Part) Check(facts *record.Record) *check.Report {
 func merge(parts map[int]Part) (whole Part, err error) {
 	machines := slices.Sorted(maps.Keys(parts))
 	whole = parts[machines[0]]
-	whole.Forgers = maps.Collect(maps.All(whole.Forgers))
+	whole.Forgers, whole.Seconds = maps.Collect(maps.All(whole.Forgers)), slices.Clone(whole.Seconds)
 	for _, machine := range machines[1:] {
 		part := parts[machine]
 		if !part.Until.Equal(whole.Until) || part.Scenario.Seed != whole.Scenario.Seed {

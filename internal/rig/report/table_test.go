@@ -1,12 +1,14 @@
 package report
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"keelstone.example/treepollen/internal/rig/check"
 	"keelstone.example/treepollen/internal/rig/fleet"
+	"keelstone.example/treepollen/internal/rig/load"
 	"keelstone.example/treepollen/internal/rig/procstat"
 	"keelstone.example/treepollen/internal/rig/record"
 	"keelstone.example/treepollen/internal/rig/timeline"
@@ -72,4 +74,29 @@ func TestTheTableSaysThatTheRigWasLate(t *testing.T) {
 	r := tenSeconds()
 	r.Rig[0].Intervals[0].Late = 2 * time.Second
 	wantInTable(t, r, "THE RIG WAS LATE, by up to 2s")
+}
+
+func TestTheTableSetsTheDriversThatKeptUpBesideAll(t *testing.T) {
+	r := tenSeconds()
+	driver := func(host int, relay string, second load.Second) Part {
+		return Part{Hosts: r.Machines[host:], Seconds: []load.Second{second}, Tallies: []load.Tally{{Relay: relay, LateAt: map[int]int64{0: second.Late}}}}
+	}
+	r.drivers = []Part{
+		driver(0, "relay-1", load.Second{Offered: 100, Late: 10, Within: [2]int64{80, 90}}),
+		driver(1, "relay-2", load.Second{Offered: 100, Late: 100, Lag: time.Second}),
+	}
+	r.BySecond = load.AddSeconds(slices.Clone(r.drivers[0].Seconds), r.drivers[1].Seconds)
+	wantInTable(t, r, "10s 45.000 1 of 2 80.000 90.000 10 relay-1: 10 slow (50)")
+}
+
+func TestTheTableSaysWhatHappenedToAForkBeforeAnAuditorHeldIt(t *testing.T) {
+	r := tenSeconds()
+	at := func(ms time.Duration) time.Time { return r.schedule.Zero.Add(ms * time.Millisecond) }
+	r.steps = stepsOf(&record.Record{Forks: []record.Fork{{Name: "fork-1", Victim: 7}}, Steps: []record.Step{
+		{Head: 7, Node: "relay-2", What: record.Swallowed, At: at(400)},
+		{Head: 9, Node: "relay-2", What: record.Swallowed, At: at(500)},
+		{Head: 7, Node: "relay-2", What: record.Swallowed, At: at(2000)},
+		{Fork: "fork-1", Node: "relay-1", What: record.HadRound, At: at(300)},
+	}})
+	wantInTable(t, r, "relay-1 had a round at 300ms; relay-2 swallowed it at 400ms its relay", "first auditor: half 90% last 1 1 1s 1s 1s")
 }

@@ -30,9 +30,10 @@ type askers struct {
 	// partial is set if other drivers serve the log too, so that this one misses some who ask.
 	partial bool
 
-	mu     sync.Mutex
-	asked  record.Asked
-	byTile map[int64][]string // a sample of the old ranges
+	mu      sync.Mutex
+	asked   record.Asked
+	byTile  map[int64][]string          // a sample of the old ranges
+	awaited map[int64]func(node string) // by tile, until it is asked for
 }
 
 func (m *machine) newAskers(l *plan.Log, sim *simlog.Log) *askers {
@@ -42,6 +43,7 @@ func (m *machine) newAskers(l *plan.Log, sim *simlog.Log) *askers {
 		partial:  l.Everywhere,
 		asked:    record.Asked{Origin: l.Origin, Requests: map[string]int{}},
 		byTile:   map[int64][]string{},
+		awaited:  map[int64]func(string){},
 	}
 }
 
@@ -71,6 +73,10 @@ func (a *askers) note(node string, r *http.Request) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.asked.Requests[node]++
+	if tell := a.awaited[tile]; isRange && tell != nil {
+		delete(a.awaited, tile)
+		tell(node)
+	}
 	if !isRange || (tile+1)*tileWidth >= a.oldBelow {
 		return
 	}
@@ -80,6 +86,13 @@ func (a *askers) note(node string, r *http.Request) {
 	if !a.partial && tile%a.oneIn == 0 && !slices.Contains(a.byTile[tile], node) {
 		a.byTile[tile] = append(a.byTile[tile], node)
 	}
+}
+
+// await has the next request for a tile reported.
+func (a *askers) await(tile int64, tell func(node string)) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.awaited[tile] = tell
 }
 
 // rangeOf returns the level-0 tile that a request asks for, or from which it asks for a proof.

@@ -221,6 +221,7 @@ func (m *machine) play(ctx context.Context) error {
 	stage.start(m.keepPulse)
 	stage.start(m.probeSuspects)
 	m.startForks(stage)
+	m.startTraces(stage)
 	m.startLogChanges(stage)
 	m.startQuirks(stage)
 	if m.leads() {

@@ -124,6 +124,7 @@ func (m *machine) doTask(ctx context.Context, orders io.Reader) (result measured
 	defer stage.stop()
 	m.startQuirks(stage)
 	m.startLogChanges(stage)
+	m.startTraces(stage)
 	measure := m.startMeasuring(stage)
 	decoder := json.NewDecoder(orders)
 	var last order

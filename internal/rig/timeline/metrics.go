@@ -13,6 +13,9 @@ import (
 
 const prefix = "treepollen_"
 
+// MethodFrames is the one counter whose label is kept: its values are named METHOD + MethodFrames.
+const MethodFrames = " peer_method_frames_total"
+
 // An Interval is what one node did in an interval.
 type Interval struct {
 	procstat.Times
@@ -63,12 +66,17 @@ func Parse(text io.Reader) (Metrics, error) {
 		}
 		name, labels, _ := strings.Cut(series, "{")
 		part, isPhase := strings.CutPrefix(name, timing.Metric)
+		_, label, _ := strings.Cut(labels, `"`)
+		label, _, _ = strings.Cut(label, `"`)
 		if !isPhase {
-			m.Values[strings.TrimPrefix(name, prefix)] += value
+			name = strings.TrimPrefix(name, prefix)
+			if name == MethodFrames[1:] {
+				name = label + MethodFrames
+			}
+			m.Values[name] += value
 			continue
 		}
-		phase, _, _ := strings.Cut(strings.TrimPrefix(labels, `phase="`), `"`)
-		switch h := m.Phases[phase]; part {
+		switch phase, h := label, m.Phases[label]; part {
 		case "_bucket": // They come in order, and each counts all before it.
 			m.Phases[phase] = h.plus(1, Histogram{Counts: map[int]int64{bucket: int64(value) - below}})
 			bucket, below = bucket+1, int64(value)
