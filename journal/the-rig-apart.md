@@ -64,3 +64,28 @@ A stalled relay thus gets more at once than a proxy would let through. No run at
 
 A driver that is short of CPU can keep an overload going. With 15 mature relays and the rig on four cores, 3,000 and 4,000 hand-ins a second from the nodes' first seconds left tens of thousands of clients retrying, and the driver up to 11 s late.
 The relays had recovered within the run, and the clients had not. Reached by a step after 40 s, the same 4,000 were all acknowledged within a second. One run each. The table's last line tells the two apart.
+
+## Why two drivers fell behind
+
+In `ramp-peak` two of twelve drivers fell up to 26 s behind and shed 545,000 hand-ins, while all clients' processes used 11 to 20 of 96 cores. I suspected a serial loop, the poller's lock, or ports. It was none of those.
+
+Their hosts took 4 to 5.5 of their 8 cores, and under one was idle. A healthy driver at 9,200 hand-ins a second needs 2.9: clients 1.3, logs and observer 0.3, and the rest for its tunnel and the kernel. So those two had no margin, but that would only have made them a little late.
+The collapse was the driver's own. After a stall it started all that it owed at once. Answers waited behind those for a core, clients took a second of that for the relay's silence, and their retries kept the driver behind.
+
+To repeat it, one driver on three cores played 9,000 a second against stand-ins that always answer in 80 ms. It was stopped once for 1.2 s, and for a part of every 20 ms. One run of 14 s each:
+
+| Stopped for | | "No answer" | Never acknowledged | Worst | Memory | µs a hand-in |
+|---|---|---|---|---|---|---|
+| never | before | 0 | 0 | 0.12 s | 0.8 GB | 147, with a profiler |
+| | after | 0 | 0 | 0.13 s | 0.8 GB | 124 |
+| 60% | before | 12,274 | 0 | 3.5 s | 1.2 GB | 126 |
+| | after | 0 | 0 | 1.3 s | 0.9 GB | 120 |
+| 72% | before | 50,934 | 25,012 | 11 s, and growing | 2.4 GB | 151 |
+| | after | 1 | 0 | 2.2 s | 0.9 GB | 127 |
+
+Three changes went in together, and were not timed apart. A driver starts no hand-in while 256 others wait only for a core. It catches up at three times the rate. And it looks at a socket once more before it calls a relay silent.
+None depends on how the network answers, and each hand-in is timed from when it was due. A far relay's answer also takes two system calls and a timer less, which these runs do not show beyond their noise.
+
+Signing old heads is 38% of a client, and a sixth of its machine. A table of all 12.8 million signatures would save that for 1.2 GB. Six drivers in each site are simpler, and give more.
+
+The old record, read again by driver, answers the question that it had left open. The ten or eleven drivers that kept up had 99.99% acknowledged in 2 s, at 110,000 and at 160,000. The network was then offered a twelfth or a sixth less than that.

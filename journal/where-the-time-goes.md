@@ -617,3 +617,8 @@ The last ones
    observer         12   1.58           20ms
 The rig kept up: it was never more than 78ms late.
 ```
+
+## With drivers that keep up
+
+The questions, which one machine cannot answer: with drivers that no longer make storms of their own, what share of 110,000 hand-ins a second does the network acknowledge in 2 s? What is left of the 35 cores that do not depend on the load?
+Where does a slow fork wait before an auditor holds it? And at what rate does something give?

@@ -59,7 +59,7 @@ A machine without clients may be stopped, and given the same command again.`,
 	flags.StringVar(&f.product, "product", "", "a treepollen binary to run the nodes with (default: the daemon built into the rig)")
 	flags.StringVar(&f.stores, "stores", "", "folder that keeps the almanac's pages of the scenario's history for later runs; put it on the file system of --data")
 	flags.StringVar(&f.profile, "cpu-profile", "", "file for a CPU profile of this process, or with --drivers of the first driver's clients")
-	flags.DurationSliceVar(&f.profileAt, "profile-at", nil, "moments of the duration from which the nodes numbered 1, 10 and 100 leave 10 s of CPU profile in --out")
+	flags.DurationSliceVar(&f.profileAt, "profile-at", nil, "moments of the duration from which the nodes numbered 1, 10, 30, 100 and 300 to 309 leave 10 s of CPU profile in --out")
 	flags.BoolVar(&f.ownCores, "own-cores", false, "give each target of malicious relays, and the clients, cores that nothing else of the run uses")
 	flags.BoolVar(&f.wholeSettle, "whole-settle", false, "take all of the settling time, even if nothing is left to wait for")
 	flags.StringVar(&f.task, "task", "", "a driver sets this for its own processes")

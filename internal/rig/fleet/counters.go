@@ -114,8 +114,8 @@ func (n *node) askPrivately(ctx context.Context, path string, limit time.Duratio
 	return read(response.Body)
 }
 
-// profiled names a busy, a middling and a quiet relay, and an auditor or two.
-var profiled = regexp.MustCompile(`-10*$`)
+// profiled names busy and middling relays, a few auditors, and ten quiet relays, since one of those gives few samples.
+var profiled = regexp.MustCompile(`-(10*|30\d?)$`)
 
 // profile saves ten seconds of the node's CPU profile. A node that is down or too busy leaves none.
 func (n *node) profile(ctx context.Context, out string, zero time.Time, at time.Duration) {

@@ -91,7 +91,7 @@ func TestTheTableSetsTheDriversThatKeptUpBesideAll(t *testing.T) {
 
 func TestTheTableSaysWhatHappenedToAForkBeforeAnAuditorHeldIt(t *testing.T) {
 	r := tenSeconds()
-	at := func(ms time.Duration) time.Time { return r.schedule.Zero.Add(ms * time.Millisecond) }
+	at := func(ms int) time.Time { return r.schedule.Zero.Add(time.Duration(ms) * time.Millisecond) }
 	r.steps = stepsOf(&record.Record{Forks: []record.Fork{{Name: "fork-1", Victim: 7}}, Steps: []record.Step{
 		{Head: 7, Node: "relay-2", What: record.Swallowed, At: at(400)},
 		{Head: 9, Node: "relay-2", What: record.Swallowed, At: at(500)},
