@@ -11,6 +11,7 @@ import (
 
 // recall gives what the almanac has of each head, unless intake has already looked.
 func (r *Relay) recall(in intake.HandIn) []almanac.Query {
+	r.library.Aim(in.Pollen)
 	if in.Recalled != nil {
 		for i, h := range in.Heads { // Some have been verified since.
 			if q := &in.Recalled[i]; !h.IsZero() {

@@ -29,6 +29,10 @@ type Store interface {
 	// Veil hides how long some Peeks take, which shows whether anyone has read the same bytes before.
 	// Call it before them, and lift after them.
 	Veil(reads int) (lift func())
+	// Survey reads a byte at each of some places, whose choice must show no secret, to learn how long a Veil must last.
+	Survey(places iter.Seq2[string, int64])
+	// IsQuick reports whether the last Survey found all in the system's cache. A Veil then takes no time.
+	IsQuick() bool
 }
 
 // In keeps blobs in a simulation's store.
@@ -80,3 +84,7 @@ func (s inStore) Delete(name string) error {
 func (inStore) Free() int64 { return 1 << 40 }
 
 func (inStore) Veil(int) func() { return func() {} }
+
+func (inStore) Survey(iter.Seq2[string, int64]) {}
+
+func (inStore) IsQuick() bool { return true }

@@ -41,7 +41,7 @@ func TestAFolderDropsWhatACrashHasLeft(t *testing.T) {
 func TestAVeilNeverLiftsEarly(t *testing.T) {
 	for reads := range 4 {
 		began := time.Now()
-		if NewFolder("").Veil(reads)(); time.Since(began) < veilTime(reads) {
+		if NewFolder("").Veil(reads)(); time.Since(began) < time.Duration(reads+1)*leastReadTime {
 			t.Errorf("that of %d reads lifts after %v", reads, time.Since(began))
 		}
 	}

@@ -8,8 +8,6 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-	"syscall"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -17,15 +15,12 @@ import (
 	"keelstone.example/treepollen/internal/machine/safefile"
 )
 
-const (
-	// A veil lasts readTime for each read, and once more for the work between them. A solid-state disk takes a tenth of that.
-	readTime = time.Millisecond
-	// reserve is left free for the store, since a full disk stops the node.
-	reserve = 256 << 20
-)
+// reserve is left free for the store, since a full disk stops the node.
+const reserve = 256 << 20
 
 // Folder keeps each blob in a file. It makes the folder when it first needs it.
 type Folder struct {
+	veil
 	dir string
 	// opened spares each read the walk along dir.
 	opened atomic.Pointer[os.File]
@@ -36,9 +31,10 @@ type Folder struct {
 	favoured map[string]openFile
 }
 
+// An openFile's descriptor may be used while Folder.mu is held.
 type openFile struct {
 	*os.File
-	raw syscall.RawConn
+	fd int
 }
 
 // NewFolder touches no disk.
@@ -125,11 +121,4 @@ func unlessMissing(err error) error {
 		return nil
 	}
 	return err
-}
-
-func veilTime(reads int) time.Duration { return time.Duration(reads+1) * readTime }
-
-func sleepingVeil(reads int) (lift func()) {
-	end := time.Now().Add(veilTime(reads))
-	return func() { time.Sleep(time.Until(end)) }
 }

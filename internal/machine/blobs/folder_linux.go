@@ -25,9 +25,7 @@ func (f *Folder) Favour(names iter.Seq[string]) {
 		if file, isOpen := old[name]; isOpen {
 			next[name] = file
 		} else if fd, err := f.open(name); err == nil {
-			file.File = os.NewFile(uintptr(fd), name)
-			file.raw, _ = file.SyscallConn() // Only a nil file fails.
-			next[name] = file
+			next[name] = openFile{os.NewFile(uintptr(fd), name), fd}
 		}
 	}
 	f.mu.Lock()
@@ -42,37 +40,45 @@ func (f *Folder) Favour(names iter.Seq[string]) {
 
 // Peek implements Store.
 func (f *Folder) Peek(name string, p []byte, offset int64) error {
+	_, err := f.peek(name, p, offset)
+	return err
+}
+
+// Survey implements Store. A blob that cannot be read shows nothing.
+func (f *Folder) Survey(places iter.Seq2[string, int64]) {
+	f.survey(places, func(name string, offset int64) bool {
+		wasCached, err := f.peek(name, make([]byte, 1), offset)
+		return wasCached || err != nil
+	})
+}
+
+func (f *Folder) peek(name string, p []byte, offset int64) (wasCached bool, err error) {
 	f.mu.RLock()
 	file, isOpen := f.favoured[name]
+	wasCached = isOpen && readCached(file.fd, p, offset)
 	f.mu.RUnlock()
-	if isOpen {
-		var err error
-		if file.raw.Control(func(fd uintptr) { err = peek(int(fd), p, offset) }) == nil {
-			return err
-		}
+	if wasCached {
+		return true, nil
 	}
 	fd, err := f.open(name)
 	if err != nil {
-		return err
+		return false, err
 	}
 	defer unix.Close(fd)
-	return peek(fd, p, offset)
-}
-
-func peek(fd int, p []byte, offset int64) error {
-	began := time.Now()
-	if readCached(fd, p, offset) {
-		return nil
+	if !isOpen && readCached(fd, p, offset) {
+		return true, nil
 	}
+	began := time.Now()
 	n, err := unix.Pread(fd, p, offset)
-	if time.Since(began) > readTime {
-		// No veil hides so slow a disk, so the next reader must find it as slow.
-		_ = unix.Fadvise(fd, 0, 0, unix.FADV_DONTNEED)
+	if time.Since(began) >= f.readTime() { // No veil has hidden this read, so the next must be as slow.
+		page := int64(os.Getpagesize())
+		from, to := offset/page*page, (offset+int64(len(p))+page-1)/page*page
+		_ = unix.Fadvise(fd, from, to-from, unix.FADV_DONTNEED)
 	}
 	if err == nil && n < len(p) {
-		return io.ErrUnexpectedEOF
+		return false, io.ErrUnexpectedEOF
 	}
-	return err
+	return false, err
 }
 
 // readCached never waits for the disk, so the scheduler need not hear of it. A busy core cannot pass for a slow disk here.
@@ -95,9 +101,12 @@ func (f *Folder) open(name string) (int, error) {
 	defer runtime.KeepAlive(dir)
 	fd, err := unix.Openat(int(dir.Fd()), name, unix.O_RDONLY|unix.O_CLOEXEC|unix.O_NOATIME, 0)
 	if err != nil { // Only its owner may read a file and leave no time on the disk.
-		return unix.Openat(int(dir.Fd()), name, unix.O_RDONLY|unix.O_CLOEXEC, 0)
+		fd, err = unix.Openat(int(dir.Fd()), name, unix.O_RDONLY|unix.O_CLOEXEC, 0)
 	}
-	return fd, nil
+	if err == nil {
+		_ = unix.Fadvise(fd, 0, 0, unix.FADV_RANDOM) // What the system read ahead would stay in its cache.
+	}
+	return fd, err
 }
 
 // Go's own timers wait whole milliseconds from when the process falls idle, which would show the
@@ -110,20 +119,24 @@ type timer struct {
 var idleTimers = make(chan timer, 64)
 
 // Veil implements Store.
-func (*Folder) Veil(reads int) (lift func()) {
+func (f *Folder) Veil(reads int) (lift func()) {
+	length := f.length(reads)
+	if length == 0 {
+		return func() {}
+	}
 	var t timer
 	select {
 	case t = <-idleTimers:
 	default:
 		fd, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
 		if err != nil {
-			return sleepingVeil(reads)
+			return sleepingVeil(length)
 		}
 		t = timer{fd, os.NewFile(uintptr(fd), "timer")}
 	}
-	if unix.TimerfdSettime(t.fd, 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(veilTime(reads)))}, nil) != nil {
+	if unix.TimerfdSettime(t.fd, 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(length))}, nil) != nil {
 		_ = t.file.Close()
-		return sleepingVeil(reads)
+		return sleepingVeil(length)
 	}
 	return t.wait
 }

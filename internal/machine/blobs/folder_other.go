@@ -10,5 +10,13 @@ func (f *Folder) Peek(name string, p []byte, offset int64) error { return f.Read
 // Favour implements Store.
 func (*Folder) Favour(iter.Seq[string]) {}
 
+// Survey implements Store. Only Linux tells what it has in its cache.
+func (f *Folder) Survey(places iter.Seq2[string, int64]) {
+	f.survey(places, func(name string, offset int64) bool {
+		_ = f.ReadAt(name, make([]byte, 1), offset) // Only its time counts.
+		return false
+	})
+}
+
 // Veil implements Store.
-func (*Folder) Veil(reads int) (lift func()) { return sleepingVeil(reads) }
+func (f *Folder) Veil(reads int) (lift func()) { return sleepingVeil(f.length(reads)) }

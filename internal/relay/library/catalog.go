@@ -55,6 +55,7 @@ func (l *Library) open() *catalog {
 		c.volumes[log.ID()] = volumes
 	}
 	l.catalog.Store(c)
+	l.aimed.Store(nil)
 	return c
 }
 

@@ -18,6 +18,7 @@ import (
 	"keelstone.example/treepollen/internal/machine/host"
 	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/machine/peer"
+	"keelstone.example/treepollen/internal/relay/intake"
 	"keelstone.example/treepollen/internal/shared/almanac"
 	"keelstone.example/treepollen/internal/shared/heartbeat"
 	"keelstone.example/treepollen/internal/shared/ledger"
@@ -47,6 +48,8 @@ type Library struct {
 	opening sync.Mutex
 	catalog atomic.Pointer[catalog]
 	floors  atomic.Pointer[floors]
+	// aimed is the pollen at which the catalog's contents are aimed.
+	aimed atomic.Pointer[intake.Pollen]
 
 	// hasGift is set by a page that the next contents should list.
 	hasGift  atomic.Bool

@@ -5,15 +5,20 @@ import (
 	"sync"
 
 	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/relay/intake"
 	"keelstone.example/treepollen/internal/shared/almanac"
 	"keelstone.example/treepollen/internal/shared/entry"
 	"keelstone.example/treepollen/internal/shared/heartbeat"
 )
 
-// usualExcerpt has room for two blocks of heads that are far apart.
-const usualExcerpt = 12 << 10
+// A scratch is the memory of one look-up.
+type scratch struct {
+	// data has room for two blocks of heads that are far apart.
+	data   [12 << 10]byte
+	blocks [3][]byte
+}
 
-var buffers = sync.Pool{New: func() any { return new([usualExcerpt]byte) }}
+var scratches = sync.Pool{New: func() any { return new(scratch) }}
 
 // A lead is a page here that may have the head of a query.
 type lead struct {
@@ -23,10 +28,13 @@ type lead struct {
 	contents *almanac.Contents
 	label    *almanac.Label
 	page     almanac.Digest
-	index    *almanac.Index
+	file     *file
 }
 
-// Recall answers queries. If it reads the disk it takes some milliseconds, however quick that is.
+// IsQuick reports whether the system has the pages in its cache, so that look-ups wait for nothing.
+func (l *Library) IsQuick() bool { return l.shelf.files.IsQuick() }
+
+// Recall answers queries. Unless the library IsQuick, one that reads a page takes some milliseconds, however soon that is done.
 func (l *Library) Recall(queries []almanac.Query) {
 	c := l.catalog.Load()
 	if len(c.volumes) == 0 || c.Directory != l.env.Directory.Get() {
@@ -42,18 +50,34 @@ func (l *Library) Recall(queries []almanac.Query) {
 		return
 	}
 	defer l.shelf.files.Veil(len(leads))()
-	buffer, _ := buffers.Get().(*[usualExcerpt]byte)
-	defer buffers.Put(buffer)
+	s, _ := scratches.Get().(*scratch)
+	defer scratches.Put(s)
 	for _, at := range leads {
 		q := &queries[at.query]
 		if q.Entry != nil {
 			continue
 		}
-		if excerpt, err := l.shelf.excerpt(at.page, at.index, at.size, buffer[:]); err == nil {
+		if excerpt, err := l.shelf.excerpt(at.file, at.size, s.data[:], s.blocks[:]); err == nil {
 			q.Add(at.contents.Read(at.label, excerpt, at.log.Origin, at.size), at.page)
 		}
 		if q.Match(c.Logs()) {
 			l.recalled.Inc()
+		}
+	}
+}
+
+// Aim makes proofs to a pollen quick. It does so for all logs at once, so that no head makes another's answer quicker.
+func (l *Library) Aim(pollen *intake.Pollen) {
+	if pollen == nil || pollen.IsFull || l.aimed.Load() == pollen || l.aimed.Swap(pollen) == pollen {
+		return
+	}
+	c := l.catalog.Load()
+	for _, grain := range pollen.Grains {
+		log := grain.Head.LogID()
+		for _, contents := range c.volumes[log] {
+			if m := l.public.Mirrors.Of(log); m != nil {
+				contents.Aim(m, grain.Head.Tree())
+			}
 		}
 	}
 }
@@ -95,8 +119,8 @@ func (l *Library) appendLeads(leads []lead, c *catalog, number int, q *almanac.Q
 			continue
 		}
 		for _, p := range label.Pages {
-			if index := l.shelf.get(p.Digest); index != nil && index.MayHave(size) {
-				leads = append(leads, lead{number, log, size, contents, label, p.Digest, index})
+			if f := l.shelf.get(p.Digest); f != nil && f.MayHave(size) {
+				leads = append(leads, lead{number, log, size, contents, label, p.Digest, f})
 			}
 		}
 	}

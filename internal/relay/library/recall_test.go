@@ -17,6 +17,7 @@ import (
 	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/machine/quickverify"
+	"keelstone.example/treepollen/internal/relay/intake"
 	"keelstone.example/treepollen/internal/rig/past"
 	"keelstone.example/treepollen/internal/rig/simlog"
 	"keelstone.example/treepollen/internal/shared/almanac"
@@ -127,6 +128,30 @@ func TestEveryHeadOfAPageIsProvenToTheTip(t *testing.T) {
 	}
 }
 
+func (f *fixture) aimAt(h head.Head) { f.Aim(&intake.Pollen{Grains: []intake.Grain{{Head: h}}}) }
+
+func TestHeadsAreProvenToPollenBeforeAtAndAfterTheAlmanacsEnd(t *testing.T) {
+	const heads = 2500
+	f := newFixture(t, heads)
+	f.stockUp(f.sim.Branch)
+	labels := f.bound.Volumes[0].Labels
+	end, boundary := f.bound.Volumes[0].End.N, labels[almanac.At(labels, f.bound.Volumes[0].End.N-1000*115)].Range.Hi()
+	for _, size := range []int64{f.tip.Size(), end + 1, end, end - 1, end - 115, boundary + 1, boundary, boundary - 1, boundary - 40_001} {
+		pollen := must.Get(f.logs().Open(f.sim.Sign(size).Note))
+		f.mirror.Graft(mirror.Bridge{From: pollen.Tree(), To: f.tip.Tree(), Proof: f.sim.Proof(size, f.tip.Size())})
+		for _, aim := range []head.Head{f.tip, pollen} {
+			f.aimAt(aim)
+			for age := 0; age < heads; age += 7 {
+				e := f.recall(f.aged(age)).Entry
+				proof, ok := e.Prove(f.mirror, pollen.Tree())
+				if ok != (e.Tree.N <= size) || ok && head.CheckConsistency(e.Tree, pollen.Tree(), proof) != nil {
+					t.Fatalf("from %d to %d, the proof is %v, %t", e.Tree.N, size, proof, ok)
+				}
+			}
+		}
+	}
+}
+
 func TestARelayOnAnotherBranchProvesNothing(t *testing.T) {
 	f := newFixture(t, 40)
 	fork := f.sim.Rewrite("victim", 5)
@@ -170,6 +195,8 @@ func BenchmarkRecall(b *testing.B) {
 	notes, began := f.ofEveryAge(), time.Now()
 	f.stockUp(f.sim.Branch)
 	taking := time.Since(began)
+	newStock(f.Library).plan(f.open(), true)
+	f.aimAt(f.tip)
 	for i := 0; b.Loop(); i++ {
 		if _, ok := f.recall(notes[i%len(notes)]).Entry.Prove(f.mirror, f.tip.Tree()); !ok {
 			b.Fatal("no proof")

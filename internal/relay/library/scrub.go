@@ -2,6 +2,8 @@ package library
 
 import (
 	"context"
+	"maps"
+	"math/rand/v2"
 	"time"
 
 	"keelstone.example/treepollen/internal/machine/clock"
@@ -19,13 +21,31 @@ func (s *shelf) scrub(ctx context.Context, first []item) {
 	for _, it := range first {
 		digests = append(digests, it.Digest)
 	}
+	s.survey()
 	s.checkAll(ctx, append(digests, s.digests()...))
+	s.survey()
 	close(s.checked)
 	var unread []almanac.Digest
 	for clock.AwaitBeat(ctx, scrubPause) {
 		s.deleteDropped()
 		unread = s.checkSome(unread)
+		s.survey()
 	}
+}
+
+// survey looks whether the system still has the pages in its cache. It notices at once that a hundredth has gone, and less in time.
+func (s *shelf) survey() {
+	const samples = 256
+	places := make(map[string]int64, samples)
+	s.mu.RLock()
+	for _, f := range s.pages { // in a random order
+		places[f.name] = rand.Int64N(f.Bytes())
+		if len(places) == samples {
+			break
+		}
+	}
+	s.mu.RUnlock()
+	s.files.Survey(maps.All(places))
 }
 
 func (s *shelf) checkAll(ctx context.Context, digests []almanac.Digest) {

@@ -55,7 +55,7 @@ func (l *Library) serveQuote(ctx context.Context, from string, c almanac.Citatio
 	if index := l.shelf.get(c.Digest); index != nil {
 		defer l.shelf.files.Veil(1)()
 		quoted = new(almanac.Excerpt)
-		*quoted, err = l.shelf.excerpt(c.Digest, index, c.Size, nil)
+		*quoted, err = l.shelf.excerpt(index, c.Size, nil, nil)
 	}
 	return quoted, err
 }

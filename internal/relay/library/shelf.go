@@ -30,8 +30,14 @@ type shelf struct {
 	dropped map[almanac.Digest]droppedFile
 
 	mu                  sync.RWMutex
-	pages               map[almanac.Digest]*almanac.Index
+	pages               map[almanac.Digest]*file
 	bytes, droppedBytes int64
+}
+
+// A file is a page on the shelf.
+type file struct {
+	almanac.Index
+	name string
 }
 
 type droppedFile struct {
@@ -42,7 +48,7 @@ type droppedFile struct {
 func newShelf(env host.Env, beat *heartbeat.Heartbeat) *shelf {
 	s := &shelf{
 		env: env, heartbeat: beat, files: env.Pages, loaded: make(chan struct{}), checked: make(chan struct{}),
-		pages: map[almanac.Digest]*almanac.Index{}, dropped: map[almanac.Digest]droppedFile{},
+		pages: map[almanac.Digest]*file{}, dropped: map[almanac.Digest]droppedFile{},
 	}
 	if s.files == nil {
 		s.files = blobs.In(env.Store)
@@ -95,7 +101,7 @@ func (s *shelf) report(err error) {
 	}
 }
 
-func (s *shelf) get(digest almanac.Digest) *almanac.Index {
+func (s *shelf) get(digest almanac.Digest) *file {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	return s.pages[digest]
@@ -112,7 +118,7 @@ func (s *shelf) set(digest almanac.Digest, index *almanac.Index) {
 	if index == nil {
 		s.heartbeat.Withdraw(heartbeat.PageKey(digest))
 	} else {
-		s.pages[digest], s.bytes = index, s.bytes+index.Bytes()
+		s.pages[digest], s.bytes = &file{*index, digest.String()}, s.bytes+index.Bytes()
 	}
 }
 
@@ -168,7 +174,7 @@ func (s *shelf) readIf(digest almanac.Digest, buffer []byte, isIntact func(*alma
 		return nil
 	}
 	data := slices.Grow(buffer[:0], int(index.Bytes()))[:index.Bytes()]
-	if s.files.ReadAt(digest.String(), data, 0) == nil && isIntact(index, data) {
+	if s.files.ReadAt(digest.String(), data, 0) == nil && isIntact(&index.Index, data) {
 		return data
 	}
 	s.changing.Lock()
@@ -213,10 +219,10 @@ func (s *shelf) deleteDropped() {
 	}
 }
 
-// excerpt reads into buffer if that is large enough. It changes nothing, even if the page is damaged.
-func (s *shelf) excerpt(digest almanac.Digest, index *almanac.Index, size int64, buffer []byte) (almanac.Excerpt, error) {
-	return index.Excerpt(size, func(offset int64, length int) ([]byte, error) {
+// excerpt reads into a buffer if that is large enough. It changes nothing, even if the page is damaged.
+func (s *shelf) excerpt(f *file, size int64, buffer []byte, blocks [][]byte) (almanac.Excerpt, error) {
+	return f.Excerpt(blocks, size, func(offset int64, length int) ([]byte, error) {
 		data := slices.Grow(buffer[:0], length)[:length]
-		return data, s.files.Peek(digest.String(), data, offset)
+		return data, s.files.Peek(f.name, data, offset)
 	})
 }

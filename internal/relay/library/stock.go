@@ -111,7 +111,7 @@ func (s *stock) plan(c *catalog, areLatest bool) {
 	s.dropSpares(c, areLatest, room-needed)
 	s.shelf.files.Favour(func(yield func(string) bool) {
 		for _, it := range wanted {
-			if s.shelf.get(it.Digest) != nil && !yield(it.Digest.String()) {
+			if f := s.shelf.get(it.Digest); f != nil && !yield(f.name) {
 				return
 			}
 		}

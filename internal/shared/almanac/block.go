@@ -9,7 +9,6 @@ import (
 	"strconv"
 
 	"golang.org/x/crypto/cryptobyte"
-	"golang.org/x/mod/sumdb/tlog"
 
 	"keelstone.example/treepollen/head"
 )
@@ -19,7 +18,7 @@ import (
 //	count            1 byte
 //	for each head    the size, as a varint above the last; the signer, with 2 bytes of length, or none for
 //	                 the page's usual one; the signature, likewise
-//	row              the hashes of those proofs, each once, in the order of walk
+//	row              the hashes of those proofs, each once, in the order of walk (row.go)
 //	CRC-32C
 //
 // A root is left out, since the hashes give it.
@@ -46,50 +45,25 @@ type line struct {
 	signer, signature []byte
 }
 
-func appendText(b, origin []byte, tree head.Tree) []byte {
+func appendText(b []byte, origin string, tree head.Tree) []byte {
 	b = strconv.AppendInt(append(append(b, origin...), '\n'), tree.N, 10)
 	return append(base64.StdEncoding.AppendEncode(append(b, '\n'), tree.Hash[:]), '\n')
 }
 
-func (l line) checkpoint(origin []byte, root head.Hash) []byte {
-	b := make([]byte, 0, len(origin)+len(l.signer)+2*len(l.signature)+80)
+func (l line) checkpoint(origin string, root head.Hash) []byte {
+	b := make([]byte, 0, len(origin)+len(l.signer)+len(l.signature)*4/3+72)
 	b = append(appendText(b, origin, head.Tree{N: l.size, Hash: root}), l.signer...)
 	return append(base64.StdEncoding.AppendEncode(b, l.signature), '\n')
 }
 
 // lineOf fails for a checkpoint that is spelled in an unusual way.
-func lineOf(checkpoint, origin []byte, tree head.Tree) (line, bool) {
+func lineOf(checkpoint []byte, origin string, tree head.Tree) (line, bool) {
 	rest := bytes.TrimPrefix(checkpoint, appendText(nil, origin, tree))
 	space := bytes.LastIndexByte(rest, ' ') + 1
 	signature, err := base64.StdEncoding.AppendDecode(nil, rest[space:])
 	l := line{tree.N, rest[:space], signature}
 	return l, err == nil && space > 0 && bytes.Equal(l.checkpoint(origin, tree.Hash), checkpoint)
 }
-
-// walk appends the subtrees below r that are in the proof of any of the lines, whose sizes are in r.
-// It leaves out those that only one line cuts, since that line's hashes give them cheaply.
-func walk(ranges []Range, r Range, lines []line) []Range {
-	if !cuts(lines, r) {
-		return ranges
-	}
-	left, right := r.Halves()
-	split := 0
-	for split < len(lines) && lines[split].size <= left.Hi() {
-		split++
-	}
-	lower, upper := lines[:split], lines[split:]
-	if cuts(upper, right) && !cutsAlone(lower, left) || split > 0 && lower[split-1].size == left.Hi() {
-		ranges = append(ranges, left)
-	}
-	if split > 0 && !cutsAlone(upper, right) {
-		ranges = append(ranges, right)
-	}
-	return walk(walk(ranges, left, lower), right, upper)
-}
-
-func cuts(lines []line, r Range) bool { return len(lines) > 0 && lines[0].size < r.Hi() }
-
-func cutsAlone(lines []line, r Range) bool { return len(lines) == 1 && cuts(lines, r) }
 
 func appendSized(b, field []byte) []byte {
 	return append(binary.BigEndian.AppendUint16(b, uint16(len(field))), field...)
@@ -147,30 +121,4 @@ func parseBlockIn(room []line, data []byte, r Range, usual []byte) (b block, ok 
 
 func (b block) has(size int64) bool {
 	return slices.ContainsFunc(b.lines, func(l line) bool { return l.size == size })
-}
-
-// A row gives the range of each of a block's hashes.
-type row struct {
-	ranges []Range
-	hashes []byte
-}
-
-// readRow appends the ranges to buffer, and reports whether there is a hash for each.
-func (b block) readRow(buffer []Range) (row, bool) {
-	buffer = walk(buffer, b.Range, b.lines)
-	return row{buffer, b.row}, len(buffer)*tlog.HashSize == len(b.row)
-}
-
-func (w row) hashAt(i int) head.Hash { return head.Hash(w.hashes[i*tlog.HashSize:]) }
-
-// hashOf gives zeros for a range that is in no proof of the block.
-func (w row) hashOf(r Range) head.Hash {
-	if i := slices.IndexFunc(w.ranges, func(part Range) bool { return part.Index == r.Index && part.Level == r.Level }); i >= 0 {
-		return w.hashAt(i)
-	}
-	if !slices.ContainsFunc(w.ranges, func(part Range) bool { return part.Level == r.Level-1 && part.Index>>1 == r.Index }) {
-		return head.Hash{}
-	}
-	left, right := r.Halves()
-	return tlog.NodeHash(w.hashOf(left), w.hashOf(right))
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/peer"
@@ -40,6 +41,7 @@ type Contents struct {
 
 	once  sync.Once
 	spine *spine
+	aimed atomic.Pointer[edge]
 }
 
 // KeysOf stands for the keys of a log.

@@ -2,9 +2,8 @@ package almanac
 
 import (
 	"bytes"
+	"math/bits"
 	"slices"
-
-	"golang.org/x/mod/sumdb/tlog"
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/vouched"
@@ -16,6 +15,8 @@ import (
 type Excerpt struct {
 	Usual  []byte
 	Blocks [][]byte
+	// index is nil if the excerpt has come from another node.
+	index *Index
 }
 
 // A Query asks for one head: a verified one, or else the bytes that a client has sent.
@@ -98,10 +99,9 @@ type Entry struct {
 	next     *Entry
 	contents *Contents
 	page     Range
-	above    HashSource
-	// peak is the hash of the tree's last peak, and siblings are those of its way up to the page's level.
-	peak     head.Hash
-	siblings []head.Hash
+	path     path
+	// first spares Checkpoints an allocation.
+	first [1][]byte
 }
 
 // Read finds a size in an excerpt of a label's page. It returns nil if that has none, or is damaged.
@@ -112,86 +112,47 @@ func (c *Contents) Read(label *Label, excerpt Excerpt, origin string, size int64
 			continue
 		}
 		if e == nil {
-			w, whole := b.readRow(make([]Range, 0, 128)) // on the stack
-			if !whole {
+			e = &Entry{contents: c, page: label.Range}
+			e.Checkpoints, e.path.hashes = e.first[:0], make([]head.Hash, 0, 1+bits.Len64(uint64(c.End.N))-min(lastPeak(size).Level, b.Level))
+			b.readPath(&e.path, size, label.Hash)
+			if !excerpt.index.knows(label, &e.path) && e.path.climb(b.Level) != label.Hash {
 				return nil
 			}
-			if e = entryIn(b.Range, w, c.HashOf, size); e == nil {
-				return nil
-			}
-			e.contents = c
+			c.Prepare()
+			e.path.hashes = c.spine.appendSiblings(e.path.hashes, label.Range)
+			e.Tree = e.path.tree()
 		}
 		for _, l := range b.lines {
 			if l.size == size && len(e.Checkpoints) < MaxOfOneSize {
-				e.Checkpoints = append(e.Checkpoints, l.checkpoint([]byte(origin), e.Tree.Hash))
+				e.Checkpoints = append(e.Checkpoints, l.checkpoint(origin, e.Tree.Hash))
 			}
 		}
 	}
 	return e
 }
 
-// entryIn fails unless the size's hashes add up to the page's. above knows the ranges from the page's level on.
-func entryIn(page Range, w row, above HashSource, size int64) *Entry {
-	e, peak := &Entry{Tree: head.Tree{N: size}, page: page, above: above, siblings: make([]head.Hash, page.Level)}, lastPeak(size)
-	if peak.Level < page.Level {
-		e.peak = w.hashOf(peak)
-	}
-	hash := e.peak
-	for level := peak.Level; level < page.Level; level++ {
-		sibling := Range{Level: level, Index: (size-1)>>level ^ 1}
-		e.siblings[level] = w.hashOf(sibling)
-		hash = join(hash, sibling, e.siblings[level])
-	}
-	tree, known := HashSource(e.hashOf).treeAt(size)
-	if root, _ := above(page); !known || peak.Level < page.Level && hash != root {
-		return nil
-	}
-	e.Tree = tree
-	return e
-}
-
-// join gives the hash of a subtree and its sibling together.
-func join(hash head.Hash, sibling Range, siblingHash head.Hash) head.Hash {
-	if sibling.Index%2 == 0 {
-		return tlog.NodeHash(siblingHash, hash)
-	}
-	return tlog.NodeHash(hash, siblingHash)
-}
-
-// hashOf serves only the steps of the entry's own proofs.
-func (e *Entry) hashOf(r Range) (head.Hash, bool) {
-	switch {
-	case r.Level >= len(e.siblings):
-		return e.above(r)
-	case r.Hi() == e.Tree.N:
-		return e.peak, true
-	default:
-		return e.siblings[r.Level], true
-	}
-}
-
-// Prove returns the verified proof to a tree of the mirror's branch. It need only check the part above the page.
+// Prove returns the verified proof to a tree of the mirror's branch. It computes no hash if the contents are aimed at that tree.
 func (e *Entry) Prove(m *mirror.Mirror, to head.Tree) (head.Proof, bool) {
 	if to.N <= e.Tree.N {
 		return head.Proof{}, to == e.Tree
 	}
-	proof := make(head.Proof, 0, 32)
-	root, _ := e.above(e.page)
+	edge := e.contents.edgeTo(m, to)
+	if edge == nil {
+		return nil, false
+	}
+	proof := make(head.Proof, 0, 1+len(edge.right)-e.path.level)
 	for r := range steps(e.Tree.N, to.N) {
-		hash, known := e.hashOf(r)
-		if !known || r.Hi() > to.N {
-			if hash, known = m.Subtree(r.Lo(), min(r.Hi(), to.N)); !known {
-				return nil, false
-			}
-		}
-		if proof = append(proof, hash); r.Level >= e.page.Level {
-			root = join(root, r, hash)
+		switch {
+		case r.Hi() > edge.begins:
+			proof = append(proof, edge.right[r.Level])
+		case r.Hi() == e.Tree.N:
+			proof = append(proof, e.path.climb(r.Level))
+		default:
+			proof = append(proof, e.path.siblingAt(r.Level))
 		}
 	}
-	if e.Tree.N == e.page.Hi() || to.N < e.page.Hi() { // The page is no step of this proof.
-		return proof, head.CheckConsistency(e.Tree, to, proof) == nil
-	}
-	return proof, root == to.Hash
+	// Nothing ties the edge to the hashes within a page.
+	return proof, to.N >= e.page.Hi() || head.CheckConsistency(e.Tree, to, proof) == nil
 }
 
 // IsOn reports whether the entry is on the mirror's branch.

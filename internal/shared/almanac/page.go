@@ -103,7 +103,7 @@ func linesOf(r Range, checkpoints [][]byte, hashOf HashSource) (lines []line) {
 			continue
 		}
 		tree, _ := hashOf.treeAt(claimed.N)
-		if l, ok := lineOf(checkpoint, origin, claimed); ok && tree == claimed {
+		if l, ok := lineOf(checkpoint, string(origin), claimed); ok && tree == claimed {
 			lines, text, seen[string(checkpoint)] = append(lines, l), text+len(checkpoint), true
 			ofSize[claimed.N]++
 		}
@@ -113,7 +113,7 @@ func linesOf(r Range, checkpoints [][]byte, hashOf HashSource) (lines []line) {
 }
 
 // IndexBytes is about how much memory a page takes at a relay that has it.
-func (p Page) IndexBytes() int64 { return 400 + int64(p.Heads)*20/blockHeads }
+func (p Page) IndexBytes() int64 { return 500 + int64(p.Heads)*20/blockHeads }
 
 // An Index finds the blocks of a size in a page.
 type Index struct {
@@ -122,10 +122,37 @@ type Index struct {
 	firsts  []int64
 	filters []uint64
 	bounds  []uint32 // of the blocks, so one more than those
+	// hash and halves are the page's. The halves are zero unless its first block has shown them.
+	hash   head.Hash
+	halves [2]head.Hash
 }
 
 // ParseIndex reads the start of a page, and keeps no reference to it.
-func ParseIndex(start []byte) (*Index, error) { return parseHeader(start, func(Range, head.Hash) {}) }
+func ParseIndex(start []byte) (*Index, error) {
+	x, err := parseHeader(start, func(Range, head.Hash) {})
+	if err != nil || len(x.firsts) == 0 || int(x.bounds[1]) > len(start) {
+		return x, err
+	}
+	if b, ok := parseBlock(start[x.bounds[0]:x.bounds[1]], x.Range, x.usual); ok && cuts(b.lines, x.Range) {
+		var p path
+		b.readPath(&p, b.lines[0].size, x.hash)
+		side := (p.size - 1) >> (x.Level - 1) & 1
+		own, other := p.climb(x.Level-1), p.siblingAt(x.Level-1)
+		if join(own, other, p.size, x.Level-1) == x.hash {
+			x.halves[side], x.halves[1-side] = own, other
+		}
+	}
+	return x, nil
+}
+
+// knows reports whether a path, from a block whose checksum holds, is of a label's subtree and not from another page's file.
+// The page was verified when it came, so that spares a look-up the hashes up to the label's. x may be nil.
+func (x *Index) knows(label *Label, p *path) bool {
+	if x == nil || x.Range != label.Range || x.hash != label.Hash || x.halves[0] == (head.Hash{}) || p.level == x.Level {
+		return false
+	}
+	return p.siblingAt(x.Level-1) == x.halves[(p.size-1)>>(x.Level-1)&1^1]
+}
 
 func parseHeader(page []byte, visit func(Range, head.Hash)) (*Index, error) {
 	rest, ok := bytes.CutPrefix(page, []byte(magic))
@@ -145,6 +172,9 @@ func parseHeader(page []byte, visit func(Range, head.Hash)) (*Index, error) {
 		var hash head.Hash
 		ok = ok && in.CopyBytes(hash[:])
 		visit(part, hash)
+		if part == x.Range {
+			x.hash = hash
+		}
 	}
 	var usual cryptobyte.String
 	ok = ok && in.ReadUint16LengthPrefixed(&usual)
@@ -168,7 +198,9 @@ func (x *Index) Bytes() int64 { return int64(x.bounds[len(x.firsts)]) }
 
 func (x *Index) blocksOf(size int64) (first, end int) {
 	first, _ = slices.BinarySearch(x.firsts, size)
-	end, _ = slices.BinarySearch(x.firsts, size+1)
+	for end = first; end < len(x.firsts) && x.firsts[end] == size; {
+		end++
+	}
 	if bits := bitsOf(size); first > 0 && x.filters[first-1]&bits == bits {
 		first--
 	}
@@ -181,8 +213,8 @@ func (x *Index) MayHave(size int64) bool {
 	return first < end
 }
 
-// Excerpt has read fetch the bytes of the page in which the heads of a size would be.
-func (x *Index) Excerpt(size int64, read func(offset int64, length int) ([]byte, error)) (Excerpt, error) {
+// Excerpt has read fetch the bytes of the page in which the heads of a size would be. It lists the blocks in room, if that has any.
+func (x *Index) Excerpt(room [][]byte, size int64, read func(offset int64, length int) ([]byte, error)) (Excerpt, error) {
 	first, end := x.blocksOf(size)
 	if first == end {
 		return Excerpt{}, nil
@@ -191,15 +223,14 @@ func (x *Index) Excerpt(size int64, read func(offset int64, length int) ([]byte,
 	if err != nil {
 		return Excerpt{}, err
 	}
-	return x.cut(data, first, end), nil
+	return Excerpt{x.usual, x.appendBlocks(room[:0], data, first, end), x}, nil
 }
 
-func (x *Index) cut(data []byte, first, end int) Excerpt {
-	e := Excerpt{Usual: x.usual}
+func (x *Index) appendBlocks(blocks [][]byte, data []byte, first, end int) [][]byte {
 	for i := first; i < end; i++ {
-		e.Blocks = append(e.Blocks, data[x.bounds[i]-x.bounds[first]:x.bounds[i+1]-x.bounds[first]])
+		blocks = append(blocks, data[x.bounds[i]-x.bounds[first]:x.bounds[i+1]-x.bounds[first]])
 	}
-	return e
+	return blocks
 }
 
 // HasChecksums reports whether the bytes are a whole page that no fault has changed. That is far quicker than its digest.
@@ -219,31 +250,31 @@ func (x *Index) HasChecksums(page []byte) bool {
 
 // Unbind returns a page's checkpoints, and adds its hashes to those given, if any. It checks no signature.
 func Unbind(page []byte, origin string, hashes Hashes) (checkpoints [][]byte, err error) {
-	above := Hashes{}
-	x, err := parseHeader(page, func(r Range, hash head.Hash) { above[r] = hash })
+	var peaks [maxLevel + 1]head.Hash
+	x, err := parseHeader(page, func(r Range, hash head.Hash) { peaks[r.Level] = hash }) // A peak of the page's own level comes after the page.
 	if err != nil || x.Bytes() != int64(len(page)) {
 		return nil, ErrDamaged
 	}
 	var pacer clock.Pacer
-	for i, data := range x.cut(page[x.bounds[0]:], 0, len(x.firsts)).Blocks {
+	var p path
+	for i, data := range x.appendBlocks(nil, page[x.bounds[0]:], 0, len(x.firsts)) {
 		pacer.Pace()
 		b, ok := parseBlock(data, x.Range, x.usual)
-		if !ok || len(b.lines) == 0 || b.lines[0].size != x.firsts[i] {
+		if !ok || len(b.lines) == 0 || b.lines[0].size != x.firsts[i] || countHashes(b.Range, b.lines)*len(head.Hash{}) != len(b.row) {
 			return nil, ErrDamaged
 		}
-		w, whole := b.readRow(nil)
-		if !whole {
-			return nil, ErrDamaged
-		}
-		for at := 0; hashes != nil && at < len(w.ranges); at++ {
-			hashes[w.ranges[at]] = w.hashAt(at)
+		if hashes != nil {
+			for at, r := range walk(nil, b.Range, b.lines) {
+				hashes[r] = b.hashAt(at)
+			}
 		}
 		for _, l := range b.lines {
-			e := entryIn(b.Range, w, above.Of, l.size)
-			if e == nil {
+			b.readPath(&p, l.size, x.hash)
+			if p.climb(x.Level) != x.hash {
 				return nil, ErrDamaged
 			}
-			checkpoints = append(checkpoints, l.checkpoint([]byte(origin), e.Tree.Hash))
+			p.hashes = append(p.hashes, peaks[x.Level:]...)
+			checkpoints = append(checkpoints, l.checkpoint(origin, p.tree().Hash))
 		}
 	}
 	return checkpoints, nil

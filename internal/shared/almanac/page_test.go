@@ -54,16 +54,12 @@ func (f fixture) evenPage(tb testing.TB, count, gap int64) (*Contents, []byte) {
 }
 
 func (f fixture) find(c *Contents, index *Index, page []byte, size int64) *Entry {
-	excerpt, _ := index.Excerpt(size, func(offset int64, length int) ([]byte, error) { return page[offset:][:length], nil })
+	excerpt, _ := index.Excerpt(nil, size, func(offset int64, length int) ([]byte, error) { return page[offset:][:length], nil })
 	return c.Read(&c.Labels[len(c.Labels)-1], excerpt, f.Origin(), size)
 }
 
-func proofToEnd(e *Entry) (proof head.Proof) {
-	for step := range steps(e.Tree.N, e.contents.End.N) {
-		if hash, _ := e.hashOf(step); e.Tree != e.contents.End {
-			proof = append(proof, hash)
-		}
-	}
+func proofToEnd(e *Entry) head.Proof {
+	proof, _ := e.Prove(nil, e.contents.End)
 	return proof
 }
 
@@ -221,4 +217,27 @@ func BenchmarkRead(b *testing.B) {
 		}
 	}
 	b.ReportMetric(float64(len(page))/MaxHeads, "bytes/head")
+}
+
+// Two pages of a steady log have their blocks at the same places, and each block's checksum holds.
+func TestAnotherPagesFileLendsNoSignature(t *testing.T) {
+	f := newFixture(simlog.Tiles)
+	bindAt := func(index int64) (*Contents, []byte) {
+		r := Range{Level: 10, Index: index}
+		return f.bind(t, r, [][]byte{f.checkpoint(r.Lo() + 5), f.checkpoint(r.Lo() + 700)})
+	}
+	c, own := bindAt(5)
+	_, other := bindAt(6)
+	if len(own) != len(other) {
+		t.Fatal("the pages differ in shape")
+	}
+	for _, size := range []int64{5<<10 + 5, 5<<10 + 700} {
+		index := must.Get(ParseIndex(own))
+		if e := f.find(c, index, own, size); e == nil || !index.knows(&c.Labels[len(c.Labels)-1], &e.path) {
+			t.Error("the right file is not known at once")
+		}
+		if f.find(c, index, other, size) != nil || f.find(c, must.Get(ParseIndex(other)), other, size) != nil {
+			t.Errorf("size %d is found in another page", size)
+		}
+	}
 }

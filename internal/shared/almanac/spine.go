@@ -2,6 +2,7 @@ package almanac
 
 import (
 	"math/bits"
+	"slices"
 
 	"golang.org/x/mod/sumdb/tlog"
 
@@ -69,4 +70,20 @@ func (s *spine) hashOf(r Range) (head.Hash, bool) {
 func (s *spine) placeOf(size int64) int {
 	node, _ := s.descend(size-1, 0)
 	return int(^s.below[node])
+}
+
+// appendSiblings appends those of a label's way up, one for each level. It gives zeros for any that reach beyond the end.
+func (s *spine) appendSiblings(hashes []head.Hash, label Range) []head.Hash {
+	entry, start, levels := label.Lo(), len(hashes), bits.Len64(uint64(s.end))
+	hashes = slices.Grow(hashes, levels-label.Level)[:start+levels-label.Level]
+	siblings, top := hashes[start:], bits.Len64(uint64(entry^s.end))-1
+	clear(siblings[top-label.Level:])
+	for peak := range Peaks(entry >> top << top) {
+		siblings[peak.Level-label.Level] = s.hashes[s.peaks[peak.Level]]
+	}
+	for node, level := s.peaks[top], top-1; level >= label.Level; level-- {
+		children, side := s.below[node], int32(entry>>level&1)
+		siblings[level-label.Level], node = s.hashes[children+1-side], children+side
+	}
+	return hashes
 }
