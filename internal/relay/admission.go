@@ -1,12 +1,19 @@
 package relay
 
 import (
-	"hash/maphash"
+	"math"
 	"net/netip"
-	"sync"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"keelstone.example/treepollen/internal/machine/fair"
+	"keelstone.example/treepollen/internal/machine/host"
+	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/machine/visitor"
+	"keelstone.example/treepollen/internal/relay/backlog"
+	"keelstone.example/treepollen/internal/relay/intake"
 	"keelstone.example/treepollen/internal/relay/mix"
 )
 
@@ -21,9 +28,12 @@ const (
 	leastRoom = 600
 	// Those of an outage, or without a crowd, are taken to leave at leastPace a second.
 	leastPace = 20
-	// A client that has lately added fewHeads more than others brings bulk. Lately is about tallyLife.
-	fewHeads  = 64
-	tallyLife = 30 * time.Second
+	// A client that has lately added fewHeads more than others brings bulk.
+	fewHeads = 64
+	// Heads leave the spool only as the road takes them, spooledWork ahead.
+	spooledWork = 10 * time.Second
+	// The spool has one part in spoolShare of the disk budget.
+	spoolShare = 4
 )
 
 // acknowledges reports whether the road has room for a client's heads. It sees no head, so it shows nothing of one.
@@ -67,7 +77,23 @@ func retryAfter(load mix.Load) time.Duration {
 func (r *Relay) Takes(client netip.Addr) bool { return r.takes(0, r.isBulk(client, 0)) }
 
 // Keeps implements intake.Backend.
-func (r *Relay) Keeps(client netip.Addr) bool { return keeps(r.load(), r.isBulk(client, 0)) }
+func (r *Relay) Keeps(client netip.Addr) bool {
+	if !client.IsValid() {
+		return r.mix.HasFewSpares(max(int(r.load().Pace*spooledWork.Seconds()), leastRoom))
+	}
+	return keeps(r.load(), r.isBulk(client, 0))
+}
+
+// Spool implements intake.Backend.
+func (r *Relay) Spool() intake.Spool { return r.spool }
+
+func newSpool(env host.Env) *backlog.Spool {
+	s := backlog.NewSpool(env.Store, kv.Key(kv.SpaceMix, []byte("unread")), env.MemoryFor(host.Unread)/2, int(min(env.Budget()/spoolShare, math.MaxInt)), env.Key, env.OldKey)
+	promauto.With(env.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
+		Namespace: "treepollen", Subsystem: "mix", Name: "spool_bytes", Help: "Bytes of heads that got retry unread, and wait for room on the road.",
+	}, func() float64 { return float64(s.Bytes()) })
+	return s
+}
 
 // RetryAfter implements intake.Backend.
 func (r *Relay) RetryAfter() time.Duration { return retryAfter(r.load()) }
@@ -88,42 +114,17 @@ func (r *Relay) takes(heads int, isBulk bool) bool {
 	return true
 }
 
-// isBulk counts the heads that a client adds, and reports whether it had many before.
+// isBulk counts the heads that a client adds, and reports whether it had many before. Heads without a client are no bulk.
 func (r *Relay) isBulk(client netip.Addr, heads int) bool {
-	return r.clients.add(visitor.Of(client), heads)
+	return client.IsValid() && r.clients.add(visitor.Of(client), heads)
 }
 
-// tallyCells makes it rare for a client to share both of its own with flooders.
-const tallyCells = 1 << 12
+// A tally counts the heads that each client has lately added.
+type tally struct{ *fair.Tally[visitor.ID] }
 
-// A tally counts the heads that each client has lately added, in fixed memory and without keeping an
-// address. A keyed hash gives a client two cells, and the lesser counts. The zero value is not ready.
-type tally struct {
-	seed maphash.Seed
-
-	mu     sync.Mutex
-	cells  [tallyCells]int32
-	total  int
-	halved time.Time
-}
-
-func newTally() *tally { return &tally{seed: maphash.MakeSeed(), halved: time.Now()} }
+func newTally() *tally { return &tally{fair.NewTally[visitor.ID]()} }
 
 // add reports whether the client had many heads before these.
 func (t *tally) add(client visitor.ID, heads int) (isBulk bool) {
-	hash := maphash.Comparable(t.seed, client)
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if periods := time.Since(t.halved) / tallyLife; periods > 0 {
-		for i := range t.cells {
-			t.cells[i] >>= periods
-		}
-		t.total, t.halved = t.total>>periods, time.Now()
-	}
-	first, second := &t.cells[hash%tallyCells], &t.cells[hash>>32%tallyCells]
-	before := min(*first, *second)
-	*first, *second = max(*first, before+int32(heads)), max(*second, before+int32(heads))
-	t.total += heads
-	const noise = 4 // times a cell's part of all heads
-	return int(before) > fewHeads+noise*t.total/tallyCells
+	return t.Add(client, heads) > fewHeads
 }

@@ -17,6 +17,7 @@ import (
 	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/host"
 	"keelstone.example/treepollen/internal/machine/must"
+	"keelstone.example/treepollen/internal/relay/backlog"
 	"keelstone.example/treepollen/internal/relay/custody"
 	"keelstone.example/treepollen/internal/relay/intake"
 	"keelstone.example/treepollen/internal/relay/library"
@@ -44,6 +45,7 @@ type Relay struct {
 	custody  *custody.Custody
 	lodging  *lodging
 	mix      *mix.Mix
+	spool    *backlog.Spool
 	pollen   *pollen.Gatherer
 	tickets  *tickets
 	canaries *canaries
@@ -85,7 +87,7 @@ func New(env host.Env) *Relay {
 		Conflicts: r.Conflicts, Nearing: p.Nearing, Upstream: p.Feed.Upstream, Receipted: r.receipted,
 	})
 	r.folder = fold.New(env, directory.Relay, p.Ledger)
-	r.load = r.mix.Load
+	r.load, r.spool = r.mix.Load, newSpool(env)
 	r.folder.IsBound = r.library.Covers
 	r.folder.Pollen = func(log head.LogID) head.Head {
 		grain, _ := r.Pollen().Of(log)
@@ -108,7 +110,7 @@ func (r *Relay) Run(ctx context.Context) {
 	running.Go(func() { r.public.TellProblems(ctx, r.Status) })
 	running.Go(func() { r.public.HandOverLegacy(ctx, r.mix.HandOver) })
 	for _, run := range []func(context.Context){
-		r.public.Run, r.public.fillTable, r.custody.Run, r.mix.Run, r.pollen.Run,
+		r.public.Run, r.public.fillTable, r.custody.Run, r.mix.Run, r.spool.Run, r.pollen.Run,
 		r.library.Run, r.copies.Run, r.stranded.Run, r.folder.Run, r.pledges.Run,
 	} {
 		running.Go(func() { run(ctx) })

@@ -30,7 +30,7 @@ func (r *Relay) sendUp(ctx context.Context, in intake.HandIn, climbers []climber
 		entries[i].Bulk, entries[i].Among, entries[i].Spare = isBulk, int32(in.Among), !hasRoom && !c.urgent
 		entries[i].Lodged = ready && waits && !entries[i].Spare && c.seal && r.lodging.admits(c.stay)
 		// A canary is timed as a fork would be.
-		entries[i].Consistent = !c.urgent && in.Client.IsValid() && r.public.Check(c.head.LogID(), c.head.Tree()) == ledger.Consistent
+		entries[i].Consistent = !c.urgent && (in.Client.IsValid() || in.Among > 0) && r.public.Check(c.head.LogID(), c.head.Tree()) == ledger.Consistent
 		entries[i].Unkept = c.seal && !entries[i].Lodged
 	}
 	taken = r.mix.HandIn(in.Client, entries)

@@ -149,8 +149,10 @@ type Backlog struct {
 	turns     int
 	// sparesOut counts the spare heads whose turns have begun and not ended.
 	sparesOut int
-	releases  releases
-	counts    Counts
+	// spares counts those that are no bulk, from their hand-in to their end.
+	spares   struct{ heads, bytes, room int }
+	releases releases
+	counts   Counts
 }
 
 // Counts is about the heads that have had their crowd, but for Uncrowded.
@@ -188,9 +190,24 @@ func (c *Counts) addUncrowded(s slot, heads int) {
 // of spare ones. It keeps no more than memory bytes off the disk.
 func Open(store kv.Store, prefix []byte, room, memory int) *Backlog {
 	main := fair.NewBound[uint16](room)
-	return &Backlog{
+	b := &Backlog{
 		seed: maphash.MakeSeed(), began: time.Now(), shelf: newShelf(store, prefix, memory), copies: map[uint32]uint32{},
 		rooms: [classes]*fair.Bound[uint16]{urgent: main, ordinary: main, spare: fair.NewBound[uint16](room)},
+	}
+	b.spares.room = room / 10 // One account may have an eighth.
+	return b
+}
+
+// HasFewSpares reports whether there are fewer spare heads than most, bulk aside, and room for more of any log.
+func (b *Backlog) HasFewSpares(most int) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.spares.heads < most && b.spares.bytes < b.spares.room
+}
+
+func (b *Backlog) countSpare(s slot, heads int) {
+	if s.class == spare && s.origin == fromClient {
+		b.spares.heads, b.spares.bytes = b.spares.heads+heads, b.spares.bytes+heads*int(s.bytes)
 	}
 }
 
@@ -273,6 +290,7 @@ func (b *Backlog) add(e Entry, client uint64, seat int, came time.Time) bool {
 	if !b.rooms[s.class].Take(s.place(), int(s.bytes)) {
 		return false
 	}
+	b.countSpare(s, 1)
 	if s.class != spare {
 		s.copy = b.copyOf(receipt.SubjectOf(e.Head), s.class)
 		b.copies[s.copy]++
@@ -376,6 +394,7 @@ func (b *Backlog) endTurn(s slot) {
 
 func (b *Backlog) free(e Entry, s slot) {
 	b.Saver.Forget(e.Saved)
+	b.countSpare(s, -1)
 	if b.rooms[s.class].Give(s.place(), int(s.bytes)); s.class == spare {
 		return
 	}

@@ -2,11 +2,7 @@ package backlog
 
 import (
 	"context"
-	"crypto/aes"
-	"crypto/cipher"
 	"crypto/ed25519"
-	"crypto/hkdf"
-	"crypto/sha256"
 	"encoding/binary"
 	"slices"
 	"sync"
@@ -15,7 +11,6 @@ import (
 	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/fair"
 	"keelstone.example/treepollen/internal/machine/kv"
-	"keelstone.example/treepollen/internal/machine/must"
 )
 
 // savePause gathers heads for one sync. Those that end meanwhile never reach the disk.
@@ -26,8 +21,7 @@ const savePause = time.Second
 type Saver struct {
 	store  kv.Store
 	prefix []byte
-	// seals has the present key's first.
-	seals []cipher.AEAD
+	seals  seals
 	// earlier is the last number that an earlier life used.
 	earlier uint64
 	changed clock.Signal
@@ -47,12 +41,7 @@ type unwritten struct {
 // NewSaver lets memory bytes of heads wait to be written. oldKey may be nil.
 func NewSaver(store kv.Store, prefix []byte, memory int, key, oldKey ed25519.PrivateKey) *Saver {
 	s := &Saver{store: store, prefix: prefix, changed: clock.NewSignal(), room: fair.NewBound[uint16](memory), unwritten: map[uint64]unwritten{}}
-	for _, private := range []ed25519.PrivateKey{key, oldKey} {
-		if private != nil {
-			secret := must.Get(hkdf.Key(sha256.New, private.Seed(), nil, "treepollen saved heads 1", sha256.Size))
-			s.seals = append(s.seals, must.Get(cipher.NewGCMWithRandomNonce(must.Get(aes.NewCipher(secret)))))
-		}
-	}
+	s.seals = sealsOf("treepollen saved heads 1", key, oldKey)
 	store.ScanBack(prefix, kv.End(prefix), func(key, _ []byte) bool {
 		s.earlier = binary.BigEndian.Uint64(key[len(prefix):])
 		return false
@@ -112,7 +101,7 @@ func (s *Saver) write() {
 	s.mu.Unlock()
 	var b kv.Batch
 	for number, u := range due {
-		b.Set(s.key(number), s.seals[0].Seal(nil, nil, u.checkpoint, nil))
+		b.Set(s.key(number), s.seals.seal(u.checkpoint))
 	}
 	for _, number := range ended {
 		b.Delete(s.key(number))
@@ -136,20 +125,11 @@ func (s *Saver) Earlier(yield func(number uint64, checkpoint []byte) bool) {
 		from := number + 1
 		number = s.earlier
 		s.store.Scan(s.key(from), s.key(s.earlier+1), func(key, sealed []byte) bool {
-			number, checkpoint = binary.BigEndian.Uint64(key[len(s.prefix):]), s.open(sealed)
+			number, checkpoint = binary.BigEndian.Uint64(key[len(s.prefix):]), s.seals.open(sealed)
 			return false
 		})
 		if !yield(number, checkpoint) {
 			return
 		}
 	}
-}
-
-func (s *Saver) open(sealed []byte) []byte {
-	for _, seal := range s.seals {
-		if checkpoint, err := seal.Open(nil, nil, sealed, nil); err == nil {
-			return checkpoint
-		}
-	}
-	return nil
 }

@@ -28,8 +28,10 @@ type Backend interface {
 	Conflicts(log head.LogID, tree head.Tree) bool
 	// Takes reports whether the road has room for a client's heads. Those that conflict need none.
 	Takes(client netip.Addr) bool
-	// Keeps reports whether there is also room for a client's heads that got "retry" unread.
+	// Keeps reports whether there is also room for a client's heads that got "retry" unread. Those in the Spool have no client.
 	Keeps(client netip.Addr) bool
+	// Spool returns where such heads wait for that room.
+	Spool() Spool
 	// RetryAfter is how long a client that is turned away should stay away.
 	RetryAfter() time.Duration
 	// Admit blocks until the heads are durable, for a few seconds at most, and
@@ -41,6 +43,15 @@ type Backend interface {
 	Backlog(heads int)
 	// Pollen returns the common heads: the same pointer until they change.
 	Pollen() *Pollen
+}
+
+// A Spool keeps records in order, also over a restart.
+type Spool interface {
+	// Add does not block, and reports whether the record had room.
+	Add(record []byte) bool
+	// Take removes a few of the oldest, if there are any.
+	Take() [][]byte
+	Bytes() int
 }
 
 // A HandIn is one client's verified heads.

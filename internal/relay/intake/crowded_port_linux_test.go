@@ -59,7 +59,7 @@ func TestARelayFarPastItsCapacityReadsAForkBeforeItHangsUp(t *testing.T) {
 		backend := newFakeBackend()
 		backend.full.Store(true)
 		f := newFront(t.Context(), Config{Backend: backend})
-		startWorker(t, f.desk.late, lateParts)
+		startReader(t, f.desk)
 		if unread, closed := forkAtAFullPort(f.porch); !closed || unread > 0 {
 			t.Errorf("the connection that brought a fork has %d bytes unread, and is closed: %v", unread, closed)
 		}

@@ -18,7 +18,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/machine/host/hosttest"
+	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/machine/must"
+	"keelstone.example/treepollen/internal/relay/backlog"
 	"keelstone.example/treepollen/internal/rig/simlog"
 	"keelstone.example/treepollen/internal/shared/almanac"
 	"keelstone.example/treepollen/internal/shared/api"
@@ -57,6 +60,7 @@ func withJunk(note []byte, n int) []byte {
 // A fakeBackend records what intake asks of it.
 type fakeBackend struct {
 	table    *Table
+	spool    *backlog.Spool
 	tickets  map[string][]api.Collected
 	backlog  atomic.Int64
 	notReady atomic.Bool
@@ -75,6 +79,7 @@ func newFakeBackend() *fakeBackend {
 	b := new(fakeBackend)
 	b.logs.Store(logsOf(noteLog, ctLog, ctLog2))
 	b.table = NewTable(b.Logs())
+	b.spool = backlog.NewSpool(kv.NewMemory(), []byte("s"), 16<<20, 16<<20, hosttest.Key("relay"), nil)
 	return b
 }
 
@@ -120,6 +125,8 @@ func (b *fakeBackend) Backlog(heads int) { b.backlog.Store(int64(heads)) }
 func (b *fakeBackend) Takes(netip.Addr) bool { return !b.full.Load() }
 
 func (b *fakeBackend) Keeps(netip.Addr) bool { return !b.full.Load() }
+
+func (b *fakeBackend) Spool() Spool { return b.spool }
 
 func (b *fakeBackend) RetryAfter() time.Duration {
 	if b.full.Load() {

@@ -3,7 +3,6 @@ package intake
 import (
 	"context"
 	"errors"
-	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -17,8 +16,6 @@ import (
 )
 
 const (
-	// A head takes checkBytes of the late queue beside its own, for the work that it is.
-	checkBytes = 512
 	// turnHeads is how many heads a source has checked in one turn.
 	turnHeads = 8
 	// turnBytes is what a turn takes, however long its heads: the memory of hand-ins has counted those.
@@ -31,9 +28,9 @@ type desk struct {
 	backend Backend
 	metrics *metrics
 	flood   *floodMeter
-	// checks has the work that clients wait for. late has heads that got "retry" or 429
-	// unread: each may be a fork whose client never comes back.
-	checks, late *queue
+	// checks has the work that clients wait for, and late the heads that got "retry" or 429 unread.
+	checks *queue
+	late   *pool
 	// collects has the tickets, so that they take no room from hand-ins.
 	collects *queue
 
@@ -43,7 +40,7 @@ type desk struct {
 func newDesk(backend Backend, l limits, m *metrics) *desk {
 	return &desk{
 		backend: backend, metrics: m, flood: newFloodMeter(),
-		checks: newQueue(l.queue, l.sources), late: newQueue(l.unread, math.MaxInt), collects: newQueue(l.queue, l.sources),
+		checks: newQueue(l.queue, l.sources), late: newPool(l.unread/2, m.dropped), collects: newQueue(l.queue, l.sources),
 	}
 }
 
@@ -51,7 +48,7 @@ func newDesk(backend Backend, l limits, m *metrics) *desk {
 func (d *desk) decide(ctx context.Context, x *exchange, pollen *Pollen) (ticket string, ok bool) {
 	if len(x.items) > turnHeads && !x.hold(len(x.items)*itemBytes) {
 		if !d.flood.flooding(x.from, x.suspect) {
-			d.readLater(x, x.unread(), true)
+			d.readLater(x, x.unread())
 		}
 		x.failBusy()
 		return "", false
@@ -73,7 +70,7 @@ func (d *desk) decide(ctx context.Context, x *exchange, pollen *Pollen) (ticket 
 		flooding := d.flood.flooding(x.from, x.suspect)
 		// A few heads may be from an honest client that shares the flooder's address.
 		if !flooding || len(unread) <= 2*turnHeads {
-			d.readLater(x, unread, flooding)
+			d.readLater(x, unread)
 		}
 		if flooding {
 			d.admit(ended, x, recalled, nil)

@@ -2,13 +2,11 @@ package intake
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"keelstone.example/treepollen/internal/machine/bubble"
-	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/shared/almanac"
 	"keelstone.example/treepollen/internal/shared/api"
 	"keelstone.example/treepollen/internal/shared/entry"
@@ -45,11 +43,9 @@ func TestAFullRelayReadsAnOldForkBehindThousandsOfClients(t *testing.T) {
 	for n := range clients {
 		clients[n] = 1 + n
 	}
-	var symptom error
 	if !slices.Contains(turnedAway(t, clients), "Mix 1001") {
-		symptom = errors.New("the fork was dropped unread, and needs its client's next try")
+		t.Error("the fork was dropped unread, and needs its client's next try")
 	}
-	knownbug.Expect(t, "K48", symptom)
 }
 
 // A veiledBackend has the heads of even sizes in its almanac. Each look-up takes as long as a veiled one.
@@ -78,7 +74,7 @@ func TestLookUpsInTheAlmanacDoNotStarveTheHeadsThatAreReadLate(t *testing.T) {
 		const clients, perSecond = 2000, 250
 		backend := veiledBackend{newFakeBackend()}
 		f := newFront(t.Context(), Config{Backend: backend})
-		startWorker(t, f.desk.late, lateParts)
+		startReader(t, f.desk)
 		request := requestOf(api.PollinatePath, "", slices.Concat(note(2), note(3), note(4), note(5)))
 		for n := range clients {
 			f.porch.turnsAway(client(n), request, func() bool { return true })

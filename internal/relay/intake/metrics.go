@@ -16,7 +16,7 @@ type metrics struct {
 	answeredOK, durable prometheus.Counter
 	answeredBusy, retry prometheus.Counter
 	verified, shed      prometheus.Counter
-	evicted             prometheus.Counter
+	evicted, dropped    prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -29,6 +29,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		heads:    factory.NewCounterVec(named("heads_total", "Heads handed in, by status or reason for refusal."), []string{"result"}),
 		verified: factory.NewCounter(named("verified_heads_total", "Heads that missed the table of settled heads and were checked.")),
 		shed:     factory.NewCounter(named("shed_heads_total", "Heads answered with retry because a queue was full.")),
+		dropped:  factory.NewCounter(named("dropped_batches_total", "Batches of up to eight heads that got retry unread, and found no room to wait.")),
 		evicted:  factory.NewCounter(named("evicted_connections_total", "Connections closed to make room for new ones.")),
 	}
 	m.answeredOK = m.handIns.WithLabelValues("200")

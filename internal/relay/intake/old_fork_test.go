@@ -1,11 +1,12 @@
 package intake
 
 import (
-	"math"
+	"slices"
 	"testing"
+	"time"
 
+	"keelstone.example/treepollen/internal/machine/bubble"
 	"keelstone.example/treepollen/internal/machine/must"
-	"keelstone.example/treepollen/internal/machine/visitor"
 	"keelstone.example/treepollen/internal/shared/api"
 )
 
@@ -13,22 +14,72 @@ func TestAFullRelayReadsAForkThatItsMirrorCannotJudge(t *testing.T) {
 	r := startRelay(t)
 	r.full.Store(true)
 	r.handIn(noteLog.Fork("old", 1).Sign(1001).Note).want(t, 503, api.Retry)
-	r.full.Store(false)
 	must.Do(r.stop())
-	r.wantCalls(t, "Mix 1001")
+	bubble.Test(t, func(t *testing.T) {
+		restarted := newFakeBackend()
+		restarted.spool = r.spool
+		startDesk(t, restarted)
+		time.Sleep(time.Second)
+		restarted.wantCalls(t, "Mix 1001")
+	})
 }
 
-func TestParkedHeadsLeaveRoomForThoseThatCanBeReadNow(t *testing.T) {
-	q := newQueue(1<<20, math.MaxInt)
-	jobOf := func(n int) job { return job{at: place{Sender: visitor.Of(client(n))}, bytes: 1000, run: func() {}} }
-	for n := range 2000 {
-		parked := jobOf(n)
-		parked.mayRun = func() bool { return false }
-		q.add(parked)
+// flood has some clients, from the first on, leave more junk than the pool takes.
+func flood(d *desk, clients int) {
+	for n := range 20_000 {
+		d.readLater(exchangeOf(client(1+n%clients), nil), []*item{{raw: withJunk(make([]byte, 300), n)}})
 	}
-	for range 20 {
-		if !q.add(jobOf(2000)) {
-			t.Fatal("a head that needs no room on the road is refused")
+}
+
+func TestWaitingHeadsLeaveRoomForThoseThatCanBeReadNow(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		backend := newFakeBackend()
+		backend.full.Store(true)
+		d := startDesk(t, backend)
+		flood(d, 20)
+		for n := range int64(20) {
+			d.readLater(exchangeOf(client(1), nil), []*item{{raw: noteLog.Fork("victim", 100).Sign(200 + n).Note, conflicts: true}})
 		}
-	}
+		time.Sleep(time.Second)
+		if calls, _ := backend.takeCalls(); len(calls) != 20 {
+			t.Errorf("of 20 conflicts from a flooder's address, these were read: %q", calls)
+		}
+	})
+}
+
+func TestAFloodStaysOffTheDiskAndBehindOtherClients(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		backend := newFakeBackend()
+		backend.full.Store(true)
+		d := startDesk(t, backend)
+		for n := range int64(1000) {
+			d.readLater(exchangeOf(client(1), nil), slices.Repeat([]*item{{raw: note(1 + n)}}, turnHeads))
+			time.Sleep(time.Millisecond)
+		}
+		d.readLater(exchangeOf(client(2), nil), []*item{{raw: noteLog.Fork("old", 1).Sign(1001).Note}})
+		time.Sleep(time.Second)
+		if heads := backend.spool.Bytes() / len(note(1)); heads > 100 {
+			t.Errorf("%d heads are in the spool", heads)
+		}
+		backend.full.Store(false)
+		time.Sleep(time.Second)
+		if calls, _ := backend.takeCalls(); !slices.Contains(calls, "Mix 1001") {
+			t.Error("the fork was not read in a second")
+		}
+	})
+}
+
+func TestAClientsNextTriesAreKeptOnce(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		backend := newFakeBackend()
+		backend.full.Store(true)
+		d := startDesk(t, backend)
+		for try := range 10 {
+			d.statusOf(client(try%2), note(7))
+			time.Sleep(time.Second)
+		}
+		backend.full.Store(false)
+		time.Sleep(time.Second)
+		backend.wantCalls(t, "Mix 7", "Mix 7") // One client's head has no effect on another's.
+	})
 }

@@ -127,8 +127,15 @@ func unguarded(run func()) { run() }
 func startDesk(t testing.TB, backend Backend) *desk {
 	d := newDesk(backend, usual, newMetrics(nil))
 	startWorker(t, d.checks, 1)
-	startWorker(t, d.late, lateParts)
+	startReader(t, d)
 	return d
+}
+
+func startReader(t testing.TB, d *desk) {
+	var reader sync.WaitGroup
+	ctx := t.Context()
+	reader.Go(func() { d.readLate(ctx, unguarded) })
+	t.Cleanup(reader.Wait)
 }
 
 func startWorker(t testing.TB, q *queue, parts int) {
@@ -213,13 +220,13 @@ func TestAHeadThatGotRetryUnreadIsMixedInSeconds(t *testing.T) {
 		backend := newFakeBackend()
 		d := newDesk(backend, usual, newMetrics(nil))
 		fill(d.checks, 1, 4000, false, turnBytes)
-		fill(d.late, 1, 100, false, checkBytes)
+		flood(d, 100)
 		x := exchangeOf(client(0), slices.Concat(forged(3), note(2)))
 		if d.pollinate(t.Context(), x, wishes{pollen: true}); x.status != 503 || string(x.answer) != `{"heads":[{"status":"retry"},{"status":"retry"}]}`+"\n" {
 			t.Fatalf("the hand-in got %d %s", x.status, x.answer)
 		}
 		backend.wantCalls(t)
-		startWorker(t, d.late, lateParts)
+		startReader(t, d)
 		time.Sleep(4 * time.Second)
 		backend.wantCalls(t, "Mix 2")
 	})
@@ -241,7 +248,7 @@ func TestAHeadThatIsReadLateSaysHowManyCameWithIt(t *testing.T) {
 		d := newDesk(backend, usual, newMetrics(nil))
 		fill(d.checks, 1, 4000, false, turnBytes)
 		d.pollinate(t.Context(), exchangeOf(client(0), slices.Concat(note(1), note(2), note(3))), wishes{})
-		startWorker(t, d.late, lateParts)
+		startReader(t, d)
 		if got := <-backend.among; got != 3 {
 			t.Errorf("it came among %d heads", got)
 		}

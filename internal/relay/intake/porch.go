@@ -122,7 +122,7 @@ func (p *porch) sheds(x *exchange, isLate func() bool) bool {
 		return false
 	}
 	d.metrics.shed.Add(float64(len(unread)))
-	d.readLater(x, unread, false)
+	d.readLater(x, unread)
 	return true
 }
 
@@ -141,7 +141,7 @@ func (p *porch) lastLook(c *conn) {
 		for _, it := range unread {
 			d.claimsConflict(d.backend.Logs(), it)
 		}
-		d.readLater(x, unread, false)
+		d.readLater(x, unread)
 	})
 }
 

@@ -36,12 +36,9 @@ type queue struct {
 	wake       clock.Signal
 	maxSources int
 
-	mu   sync.Mutex
-	room *fair.Bound[source]
-	// parking is the part of the room that parked jobs may fill, so that others still find some.
-	parking      *fair.Bound[source]
+	mu           sync.Mutex
+	room         *fair.Bound[source]
 	urgent, rest fair.Queue[source, job]
-	parked       []job
 	urgentsTurn  bool
 	closed       bool
 	turns        int // that sources have had
@@ -62,16 +59,12 @@ type job struct {
 	bytes int
 	run   func()
 	done  *sync.WaitGroup // may be nil
-	// prepare, if set, comes before run. It mostly waits, so it does not count as work.
-	prepare func()
-	// mayRun, if set, parks the job until unpark finds it true. It keeps its room meanwhile.
-	mayRun func() bool
 	// first is set if its source had no job waiting, and somebody waits for this one.
 	first bool
 }
 
 func newQueue(bytes, maxSources int) *queue {
-	return &queue{wake: clock.NewSignal(), maxSources: maxSources, room: fair.NewBound[source](bytes), parking: fair.NewBound[source](bytes / 2)}
+	return &queue{wake: clock.NewSignal(), maxSources: maxSources, room: fair.NewBound[source](bytes)}
 }
 
 // add reports whether the job fits. If so it will run, and then be done.
@@ -80,14 +73,6 @@ func (q *queue) add(j job) bool {
 	defer q.mu.Unlock()
 	if q.closed || !j.at.Urgent && q.crowded() || !q.room.Take(j.at, j.bytes) {
 		return false
-	}
-	if j.mayRun != nil {
-		if !q.parking.Take(j.at, j.bytes) {
-			q.room.Give(j.at, j.bytes)
-			return false
-		}
-		q.parked = append(q.parked, j)
-		return true
 	}
 	if j.done != nil {
 		if waiting, _ := q.rest.Of(j.at.Sender); waiting == 0 && !j.at.Urgent {
@@ -102,29 +87,6 @@ func (q *queue) add(j job) bool {
 	}
 	q.wake.Raise()
 	return true
-}
-
-// unpark puts the oldest jobs that may run in line, so many at most. One goroutine calls it.
-func (q *queue) unpark(most int) {
-	q.mu.Lock()
-	parked := q.parked
-	q.parked = nil
-	q.mu.Unlock()
-	var due []job
-	parked = slices.DeleteFunc(parked, func(j job) (isDue bool) {
-		if isDue = len(due) < most && j.mayRun(); isDue {
-			due = append(due, j)
-		}
-		return isDue
-	})
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	q.parked = append(parked, q.parked...)
-	for _, j := range due {
-		q.parking.Give(j.at, j.bytes)
-		q.rest.Push(j.at.Sender, j, 0)
-		q.wake.Raise()
-	}
 }
 
 // isCrowded reports whether only urgent jobs would be added now.
@@ -230,9 +192,6 @@ func (q *queue) work(ctx context.Context, parts int, guard func(run func())) {
 			}
 			pacer = clock.Pacer{}
 			continue
-		}
-		if j.prepare != nil {
-			guard(j.prepare)
 		}
 		pacer.Pace()
 		start := time.Now()

@@ -108,7 +108,7 @@ func TestAHandInThatFindsNoMemoryIsStillMixed(t *testing.T) {
 		backend := newFakeBackend()
 		f := newFront(t.Context(), Config{Backend: backend})
 		startWorker(t, f.desk.checks, 1)
-		startWorker(t, f.desk.late, 1)
+		startReader(t, f.desk)
 		for from := range 40 {
 			routed(f, 1+from, api.PollinatePath, make([]byte, 270<<10))
 		}

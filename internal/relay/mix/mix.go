@@ -154,6 +154,9 @@ func (m *Mix) conflicts(h head.Head) bool { return m.hooks.Conflicts(h.LogID(), 
 // Has reports whether the backlog has a head, by its subject. No answer to a client may depend on it.
 func (m *Mix) Has(subject head.ID) bool { return m.backlog.Has(subject) }
 
+// HasFewSpares is the backlog's.
+func (m *Mix) HasFewSpares(most int) bool { return m.backlog.HasFewSpares(most) }
+
 // Bytes is the size of the heads that were taken, and have not ended.
 func (m *Mix) Bytes() int { return m.backlog.Bytes() }
 

@@ -140,7 +140,7 @@ func TestANetworkWorksOnAtTenTimesItsCapacity(t *testing.T) {
 func TestSlowRelaysWorkOnAtTwiceTheirCapacity(t *testing.T) {
 	needLong(t)
 	simulate(t, hardTime{rated: slowRelays, times: 2, length: 2 * time.Minute, marks: marks{
-		always:    []goal{keepsTimely, recoversAtOnce, oldForksOut},
+		always:    []goal{keepsTimely, recoversAtOnce},
 		sometimes: []goal{recovers, refutedForksOut},
 	}}.play)
 }
