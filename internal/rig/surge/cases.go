@@ -16,6 +16,8 @@ const (
 	calm = 15 * time.Second
 	// soon is how long a fork may take when nothing is ahead of it.
 	soon = 10 * time.Second
+	// Up to owedUpTo times the capacity, every fork must get out, whatever answer it got.
+	owedUpTo = 2
 )
 
 // A story is a hard time between two easy ones.
@@ -29,6 +31,8 @@ type story struct {
 	oneRelay bool // has all the clients
 	fault    func(options) scenario.Fault
 	logQuota int
+	// steps, if any, take the place of the hard time.
+	steps steps
 }
 
 type overloadCase struct {
@@ -84,16 +88,17 @@ type verdict struct {
 	slack    float64
 	figures  []string
 	missed   bool
+	owesAll  bool
 }
 
 func (o options) try(ctx context.Context, c overloadCase, of capacity) (*verdict, error) {
 	c.length, c.tail = max(time.Second, c.length/time.Duration(o.shorten)), calm
-	c.overtime = 10 * time.Minute
+	c.overtime = o.wait
 	r, err := o.play(ctx, c.story, of.handIns)
 	if err != nil {
 		return nil, err
 	}
-	v := &verdict{result: r, capacity: of, slack: o.slack, end: calm + c.length}
+	v := &verdict{result: r, capacity: of, slack: o.slack, end: calm + c.length, owesAll: c.during <= owedUpTo && c.fault == nil}
 	c.judge(v)
 	memory := r.peakMiB(directory.Relay)
 	v.want(memory <= 256, "relays %d MiB, auditors %d", memory, r.peakMiB(directory.Auditor))
@@ -141,7 +146,7 @@ func judgeForksOfABurst(v *verdict) {
 	// What a relay took just before it died waits for its lease. Silence from a living one is no excuse.
 	v.wantOut("refuted", 0, soon, func(f *fork) bool { return f.refuted && !v.isStruck(f.relay, f.at) })
 	turnedAway := v.exposures(0, func(f *fork) bool { return !f.refuted && f.answer == retry })
-	v.want(true, "%d of %d old forks out after retry", countFinite(turnedAway), len(turnedAway))
+	v.want(!v.owesAll || countFinite(turnedAway) == len(turnedAway), "%d of %d old forks out after retry", countFinite(turnedAway), len(turnedAway))
 }
 
 func judgeOneRelay(v *verdict) {

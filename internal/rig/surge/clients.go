@@ -17,7 +17,8 @@ import (
 )
 
 const (
-	clientPatience = 5 * time.Second
+	clientPatience, timely    = 5 * time.Second, 2 * time.Second
+	firstBackoff, giveUpAfter = 250 * time.Millisecond, 30 * time.Second
 	// maxUnderWay leaves the logs their part of 20,000 open files. A client beyond it counts as unanswered.
 	maxUnderWay = 15_000
 	forkEvery   = time.Second
@@ -60,17 +61,52 @@ func (t *trial) arrive(ctx context.Context) {
 		select {
 		case underWay <- struct{}{}:
 			t.running.Go(func() {
-				switch got := send(t.request(own)); {
-				case got == durable:
-					t.count(due, counts{acknowledged: 1})
-				case got == retry && t.now()-due <= time.Second:
-					t.count(due, counts{toldAtOnce: 1})
-				}
+				t.handIn(ctx, due, own)
 				<-underWay
 			})
 		default:
 		}
 	}
+}
+
+func (t *trial) handIn(ctx context.Context, due time.Duration, random *rand.Rand) {
+	first, request := t.request(random)
+	got := send(first, request)
+	if got == retry && t.now()-due <= time.Second {
+		t.count(due, counts{toldAtOnce: 1})
+	}
+	if got != durable && t.impatient {
+		got = t.tryAgain(ctx, due, append(t.fallbacks(random, first), first), request)
+	}
+	if got == durable {
+		t.count(due, counts{acknowledged: 1})
+	}
+	if got == durable && t.now()-due <= timely {
+		t.count(due, counts{timely: 1})
+	}
+}
+
+// fallbacks draws up to three other relays.
+func (t *trial) fallbacks(random *rand.Rand, first *plan.Node) (others []*plan.Node) {
+	relays := t.plan.HonestRelays()
+	for _, i := range random.Perm(len(relays)) {
+		if relays[i] != first && len(others) < 3 && !t.oneRelay {
+			others = append(others, relays[i])
+		}
+	}
+	return others
+}
+
+func (t *trial) tryAgain(ctx context.Context, due time.Duration, relays []*plan.Node, request []byte) answer {
+	for backoff := firstBackoff; t.now()-due < giveUpAfter && ctx.Err() == nil; backoff *= 2 {
+		for _, to := range relays {
+			if send(to, request) == durable {
+				return durable
+			}
+		}
+		clock.Sleep(ctx, min(backoff, due+giveUpAfter-t.now()))
+	}
+	return retry
 }
 
 // request draws a client of an honest relay.

@@ -4,8 +4,8 @@
 //	bin/surge -bin bin -cores 1 burst-10 outage
 //
 // It first searches for the rate that the network sustains, so that a faster product or machine
-// cannot hide a collapse. Each trial has a fresh network. Clients neither retry nor collect, so the
-// offered rate is exact. It exits with 1 if a goal was missed, and with 2 if it could not run.
+// cannot hide a collapse. Each trial has a fresh network. Clients do not collect, and retry only with
+// -impatient, so the offered rate is exact. It exits with 1 if a goal was missed, and with 2 if it could not run.
 package main
 
 import (
@@ -20,18 +20,22 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+	"time"
 )
 
 var errMissed = errors.New("a goal was missed")
 
 type options struct {
-	bin, profiles           string
+	bin, profiles, stores   string
 	relays, auditors, cores int
 	liar                    []string
 	seed                    uint64
 	shorten                 int
 	guess, slack            float64
-	halvings                int
+	halvings, busy          int
+	impatient               bool
+	steps                   steps
+	wait                    time.Duration
 	verbose                 bool
 }
 
@@ -65,9 +69,17 @@ func run(ctx context.Context) (missed error) {
 	flag.Var(&known, "capacity", "skips the search: `HAND-INS,RECEIPTS` a second, as it printed them")
 	flag.BoolVar(&o.verbose, "verbose", false, "print each ten seconds of a trial")
 	flag.StringVar(&o.profiles, "keep", "", "a folder for the nodes' logs, and profiles from the middle of each trial")
+	flag.StringVar(&o.stores, "stores", "", "makes the network mature, with the 120 days that pollenrig's --stores keeps in this folder")
+	flag.IntVar(&o.busy, "busy", 0, "busy loops on each of the nodes' cores, so that few clients can overload them")
+	flag.BoolVar(&o.impatient, "impatient", false, "clients try again as pollenrig's do, for 30 s")
+	flag.Var(&o.steps, "steps", "plays and prints `RATExSECONDS,...` for the case network or relay, and judges nothing; 500x30/2 has half of each core")
+	flag.DurationVar(&o.wait, "wait", 10*time.Minute, "how long to wait for forks that are overdue")
 	searchOnly := flag.Bool("search-only", false, "print the capacity for the cases, and run none")
 	flag.Parse()
 	o.liar = strings.FieldsFunc(*liar, func(r rune) bool { return r == ',' })
+	if len(o.steps) > 0 {
+		return o.playSteps(ctx, flag.Arg(0))
+	}
 	if flag.NArg() == 0 || slices.ContainsFunc(flag.Args(), func(name string) bool { return cases[name].judge == nil }) {
 		return fmt.Errorf("name some of the cases %v", slices.Sorted(maps.Keys(cases)))
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"log/slog"
 	"net"
 	"net/http"
 	"os"
@@ -14,8 +15,10 @@ import (
 	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/rig/fleet"
 	"keelstone.example/treepollen/internal/rig/load"
+	"keelstone.example/treepollen/internal/rig/past"
 	"keelstone.example/treepollen/internal/rig/plan"
 	"keelstone.example/treepollen/internal/rig/record"
+	rig "keelstone.example/treepollen/internal/rig/run"
 	"keelstone.example/treepollen/internal/rig/scenario"
 	"keelstone.example/treepollen/internal/rig/simlog"
 )
@@ -26,10 +29,11 @@ const readyLimit = 3 * time.Minute
 type trial struct {
 	story
 	*result
-	logs    map[*plan.Log]*simlog.Log
-	clients *load.Clients
-	zero    time.Time
-	running sync.WaitGroup
+	logs      map[*plan.Log]*simlog.Log
+	clients   *load.Clients
+	zero      time.Time
+	running   sync.WaitGroup
+	impatient bool
 }
 
 func (t *trial) now() time.Duration { return time.Since(t.zero) }
@@ -53,6 +57,12 @@ func (o options) scenarioOf(s story, capacity float64) *scenario.Scenario {
 			{At: span(calm), Rate: s.during * capacity}, {At: span(calm + s.length), Rate: s.after * capacity},
 		}},
 	}
+	if len(s.steps) > 0 {
+		whole.Load.Steps = s.steps.ofScenario()
+	}
+	if o.stores != "" {
+		whole.Network.History = span(120 * 24 * time.Hour)
+	}
 	if s.fault != nil {
 		f := s.fault(o)
 		f.At, f.For = span(calm+f.At.Duration), span(s.length-f.At.Duration)
@@ -75,13 +85,20 @@ func (o options) play(ctx context.Context, s story, capacity float64) (*result, 
 	}
 	defer os.RemoveAll(dir)
 	t, epoch := &trial{story: s, result: &result{plan: p, seconds: map[time.Duration]*counts{}}}, time.Now()
+	t.impatient = o.impatient
+	var almanac *past.Almanac
+	if o.stores != "" {
+		if almanac, epoch, err = rig.Saved(rig.Config{Plan: p, Stores: o.stores, Log: slog.New(slog.DiscardHandler)}); err != nil {
+			return nil, err
+		}
+	}
 	logs, err := t.serveLogs(epoch)
 	if err != nil {
 		return nil, err
 	}
 	defer logs.Close()
 	nodes, err := fleet.Start(fleet.Config{
-		Plan: p, Data: dir, Out: cmp.Or(o.profiles, dir), Epoch: epoch,
+		Plan: p, Data: dir, Out: cmp.Or(o.profiles, dir), Epoch: epoch, Began: time.Now(), Almanac: almanac,
 		Rig: filepath.Join(o.bin, "pollenrig"), Product: filepath.Join(o.bin, "treepollen"),
 	})
 	if err != nil {
@@ -133,6 +150,7 @@ func (t *trial) drive(ctx context.Context, o options, nodes *fleet.Fleet) error 
 	t.running.Go(func() { nodes.Run(ctx, t.zero) })
 	t.running.Go(func() { t.arrive(ctx) })
 	t.running.Go(func() { t.playVictims(ctx) })
+	t.running.Go(func() { t.crowd(ctx, nodes, o.busy) })
 	t.watch(ctx, o)
 
 	clock.Sleep(ctx, calm+t.length-t.now())
@@ -148,7 +166,7 @@ func (t *trial) drive(ctx context.Context, o options, nodes *fleet.Fleet) error 
 	clock.Sleep(ctx, end-t.now())
 	for t.now() < end+t.patience+t.overtime && clock.Sleep(ctx, time.Second) {
 		// An overloaded relay may have dropped an old fork that it did not acknowledge.
-		overloaded := t.during > 1 || t.now() > end+t.patience
+		overloaded := t.during > owedUpTo || t.fault != nil && t.now() > end+t.patience
 		owed := t.exposures(0, func(f *fork) bool { return acknowledged(f) || answered(f) && (f.refuted || !overloaded) })
 		if countFinite(owed) == len(owed) {
 			break
