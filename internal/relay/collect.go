@@ -90,7 +90,7 @@ func (r *Relay) Collect(id string, skip ...int) ([]api.Collected, bool) {
 		} else {
 			heads[i].State = api.Waiting // until the client hands it in among fewer
 		}
-		waiting = waiting || s.valid && heads[i].State == api.Waiting
+		waiting = waiting || s.valid && heads[i].State == api.Waiting || heads[i].State == api.Held
 	}
 	if !waiting {
 		r.tickets.markServed(t)

@@ -75,7 +75,7 @@ func New(env host.Env) *Relay {
 	r.canaries = newCanaries(env.Self, env.Directory)
 	isSafe := func(h head.Head) bool { return r.canaries.isSpent(h) || r.lodging.isSafe(h) }
 	r.lodging = newLodging(p, newParking(copies.Unresolved), env.MemoryFor(host.Connections))
-	r.pollen = pollen.New(env, pollen.Public{Common: p.common, Rival: p.rival, Rejoin: p.rejoin, MayBeRival: p.mayBeRival, Largest: p.largest, Forked: p.Forked, Proofs: p.prover.ahead})
+	r.pollen = pollen.New(env, pollen.Public{Common: p.common, Rival: p.rival, Rejoin: p.rejoin, MayBeRival: p.mayBeRival, Largest: p.largest, Forked: p.Forked, News: p.ClientNews, Proofs: p.prover.ahead})
 	r.custody = custody.New(env, custody.Hooks{
 		Safe: isSafe, Adopt: r.adopt, Fate: r.fate, Queued: r.queued, HasWayOut: r.hasWayOut, CaughtUp: p.Feed.Ready(),
 		Dummy: func() { r.heartbeat.Ask() },
@@ -195,11 +195,11 @@ func (r *Relay) Conflicts(log head.LogID, tree head.Tree) bool {
 // Backlog implements intake.Backend.
 func (r *Relay) Backlog(heads int) { r.custody.Backlog(heads) }
 
-// Pollen implements intake.Backend. A removed relay proves no head, since its list of forks would pass for an all-clear.
+// Pollen implements intake.Backend. A removed relay proves no head, since released clients would take its list of forks for an all-clear.
 func (r *Relay) Pollen() *intake.Pollen {
 	pollen := r.pollen.Pollen()
 	if pollen != nil && r.public.Feed.WhyRemoved() != "" {
-		return &intake.Pollen{Forked: pollen.Forked}
+		return &intake.Pollen{Forked: pollen.Forked, News: intake.Unknown}
 	}
 	return pollen
 }

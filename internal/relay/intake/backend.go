@@ -74,10 +74,21 @@ type Pollen struct {
 	Grains []Grain
 	// Forked lists the origins of the logs with a proven fork.
 	Forked []string
+	News   News
 	// Fuller, if set, may give a pollen that IsFull: one of older heads, with the lines of all auditors.
 	Fuller func() *Pollen
 	IsFull bool
 }
+
+// News dates a list of forked logs.
+type News struct {
+	api.News
+	// IsStale, if set, is asked for each answer, since a relay that stalls makes no new Pollen.
+	IsStale func() bool
+}
+
+// Unknown is the news of a relay that has none.
+var Unknown = News{News: api.News{Partial: true}}
 
 // Full returns the full pollen, or p if there is none.
 func (p *Pollen) Full() *Pollen {

@@ -24,7 +24,7 @@ type snapshot struct {
 
 	checkpoints  []byte   // the body of GET /v1/pollen
 	notes        [][]byte // of each grain, as JSON strings
-	forkedMember []byte   // ,"forked":[...]
+	forkedMember []byte   // ,"forked":[...] and the members of api.News
 	sthsMember   []byte   // ,"sths":[...]
 	v1Member     []byte   // ,"v1":[...]
 }
@@ -67,12 +67,15 @@ func newSnapshot(pollen *Pollen, now time.Time) *snapshot {
 	if len(pollen.Forked) > 0 {
 		s.forkedMember = appendJSON([]byte(`,"forked":`), pollen.Forked)
 	}
+	if news := appendJSON(nil, pollen.News.News); len(news) > len("{}") {
+		s.forkedMember = append(append(s.forkedMember, ','), news[1:len(news)-1]...)
+	}
 	s.sthsMember = appendJSON([]byte(`,"sths":`), sths)
 	s.v1Member = appendJSON([]byte(`,"v1":`), sths)
 	return s
 }
 
-// appendMembers adds the members "pollen" and "forked" to an answer.
+// appendMembers adds the members "pollen" and "forked", and the news, to an answer.
 func (s *snapshot) appendMembers(b []byte, wanted func(common head.Head) bool) []byte {
 	if s.pollen == nil {
 		return b
@@ -83,5 +86,9 @@ func (s *snapshot) appendMembers(b []byte, wanted func(common head.Head) bool) [
 			b, count = append(appendComma(b, count), note...), count+1
 		}
 	}
-	return append(append(b, ']'), s.forkedMember...)
+	b = append(append(b, ']'), s.forkedMember...)
+	if isStale := s.pollen.News.IsStale; isStale != nil && isStale() {
+		b = append(b, `,"partial":true`...)
+	}
+	return b
 }

@@ -170,7 +170,7 @@ func (g *Gatherer) showFull() {
 		return
 	}
 	shown := sync.OnceValue(func() *intake.Pollen {
-		full := &intake.Pollen{Forked: usual.Forked, Grains: slices.Clone(usual.Grains), IsFull: true}
+		full := &intake.Pollen{Forked: usual.Forked, News: usual.News, Grains: slices.Clone(usual.Grains), IsFull: true}
 		for i, grain := range full.Grains {
 			if fuller, ok := gathered.grains()[grain.Head.LogID()]; ok {
 				full.Grains[i] = fuller

@@ -19,6 +19,7 @@ import (
 	"keelstone.example/treepollen/internal/machine/host"
 	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/relay/intake"
+	"keelstone.example/treepollen/internal/shared/api"
 	"keelstone.example/treepollen/internal/shared/directory"
 	"keelstone.example/treepollen/internal/shared/entry"
 	"keelstone.example/treepollen/internal/shared/feed"
@@ -50,6 +51,8 @@ type Public struct {
 	Largest func(head.LogID) (int64, bool)
 	// Forked lists the logs with a proven fork.
 	Forked func() []string
+	// News, if set, dates that list.
+	News func() (news api.News, isStale func() bool)
 	// Proofs is asked once for each head that becomes pollen.
 	Proofs func(head.Head) intake.Proofs
 }
@@ -90,7 +93,7 @@ type source struct {
 // New makes a Gatherer with no pollen yet.
 func New(env host.Env, public Public) *Gatherer {
 	g := &Gatherer{env: env, public: public, OnCosignature: func(directory.Node, feed.Key, []byte) {}}
-	g.current.Store(&intake.Pollen{})
+	g.current.Store(&intake.Pollen{News: intake.Unknown})
 	return g
 }
 
@@ -119,8 +122,9 @@ func (g *Gatherer) Run(ctx context.Context) {
 		}
 		// A head is often settled only after its cosignatures have come.
 		moved, fellBack := g.choose(), g.fallBack()
-		if forked := g.public.Forked(); moved || fellBack || renewed || !slices.Equal(forked, g.Pollen().Forked) {
-			g.show(forked)
+		news := g.news()
+		if forked := g.public.Forked(); moved || fellBack || renewed || !slices.Equal(forked, g.Pollen().Forked) || !news.AsOf.Equal(g.Pollen().News.AsOf) {
+			g.show(forked, news)
 		}
 		g.showFull()
 		pause := clock.UntilBeat(min(timing.Tick, timing.Poll))
@@ -306,8 +310,15 @@ func (g *Gatherer) cosigned(h head.Head, lines [][]byte) (note []byte, met bool)
 	return note, len(signers) >= g.directory.Quorum()
 }
 
-func (g *Gatherer) show(forked []string) {
-	pollen := &intake.Pollen{Forked: forked, Fuller: g.full.get}
+func (g *Gatherer) news() (news intake.News) {
+	if g.public.News != nil {
+		news.News, news.IsStale = g.public.News()
+	}
+	return news
+}
+
+func (g *Gatherer) show(forked []string, news intake.News) {
+	pollen := &intake.Pollen{Forked: forked, News: news, Fuller: g.full.get}
 	for _, log := range g.directory.Logs().All() {
 		if grain, ok := g.grains[log.ID()]; ok {
 			pollen.Grains = append(pollen.Grains, grain)

@@ -2,7 +2,6 @@ package sim_test
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -11,7 +10,6 @@ import (
 	"time"
 
 	"keelstone.example/treepollen/internal/machine/host"
-	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/rig/simlog"
 )
 
@@ -52,20 +50,25 @@ func (w *world) forksAndPollenOf(relay string) (code int, hasPollen bool) {
 	return w.Request(relay, http.MethodGet, "/v1/forks", nil).Code, w.pollenOfFirstLog(relay).Size() > 0
 }
 
+func (w *world) answersPartial(relay string) bool {
+	news := w.Node(relay).Relay.Pollen().News
+	return news.Partial || news.IsStale()
+}
+
 func TestRelaysThatReachOnlyEachOtherGiveNoAllClear(t *testing.T) {
 	for _, removed := range []bool{false, true} {
 		t.Run(fmt.Sprint("removed: ", removed), func(t *testing.T) {
 			simulate(t, func(t *testing.T) {
 				w, _ := oldWorld(t, 6, 2, simlog.Tiles)
 				heal := w.isolate(w.relays[:2], removed)
-				switch code, hasPollen := w.forksAndPollenOf(w.relays[0]); {
-				case code != http.StatusServiceUnavailable, removed && hasPollen:
+				if code, hasPollen := w.forksAndPollenOf(w.relays[0]); code != http.StatusServiceUnavailable || removed && hasPollen {
 					t.Errorf("the list has status %d, and there is pollen: %v", code, hasPollen)
-				case hasPollen:
-					knownbug.Expect(t, "K883", errors.New("its pollen proves heads, and does not say that news of forks may be missing"))
+				}
+				if !w.answersPartial(w.relays[0]) {
+					t.Error("its answers do not say that news of forks may be missing")
 				}
 				heal()
-				if code, hasPollen := w.forksAndPollenOf(w.relays[0]); code != http.StatusOK || !hasPollen {
+				if code, hasPollen := w.forksAndPollenOf(w.relays[0]); code != http.StatusOK || !hasPollen || w.answersPartial(w.relays[0]) {
 					t.Errorf("afterwards the list has status %d, and there is pollen: %v", code, hasPollen)
 				}
 			})
@@ -113,11 +116,9 @@ func TestRelaysThatAreCutOffWithAStartingAuditorGiveNoAllClear(t *testing.T) {
 		w.Net.Partition(func(from, to string) bool { return slices.Contains(zone, from) != slices.Contains(zone, to) })
 		w.Boot(w.auditors[0])
 		time.Sleep(2 * time.Minute)
-		var symptom error
-		if code, _ := w.forksAndPollenOf(w.relays[0]); code == http.StatusOK {
-			symptom = errors.New("the relay lists no forks, as if it knew")
+		if code, _ := w.forksAndPollenOf(w.relays[0]); code == http.StatusOK || !w.answersPartial(w.relays[0]) {
+			t.Error("the relay lists no forks, as if it knew")
 		}
-		knownbug.Expect(t, "K950", symptom)
 	})
 }
 
@@ -125,14 +126,15 @@ func TestARelayThatMissedItsRemovalWithAnAuditorGivesNoAllClear(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		w, _ := oldWorld(t, 6, 3, simlog.Tiles)
 		w.isolate([]string{w.relays[0], w.auditors[0]}, true)
-		var symptom error
 		code, hasPollen := w.forksAndPollenOf(w.relays[0])
 		if code != http.StatusServiceUnavailable {
 			t.Errorf("the list has status %d", code)
 		}
 		if hasPollen {
-			symptom = errors.New("the relay does not know of its removal, and still gives pollen")
+			t.Error("the relay does not know of its removal, and still gives pollen")
 		}
-		knownbug.Expect(t, "K820", symptom)
+		if got := w.Request(w.auditors[0], http.MethodGet, "/v1/feed", nil); got.Code != http.StatusServiceUnavailable {
+			t.Errorf("the auditor does not know of its removal, and answers with %d", got.Code)
+		}
 	})
 }

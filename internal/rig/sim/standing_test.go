@@ -67,7 +67,7 @@ func TestARemovedNodeIsNotReady(t *testing.T) {
 		})
 		must.Do(w.Node(w.auditors[1]).Env.Directory.Offer(next.Bytes()))
 		w.Within(2*time.Minute, "the removed nodes say so", sim.Every(removed, func(name string) bool {
-			return !w.answersReady(name) && w.Status(name).Problem != ""
+			return !w.answersReady(name) && w.Status(name).Problem != "" && w.Status(name).Role != ""
 		}))
 		w.Within(10*time.Second, "the others are ready", sim.Every(without(w.all, removed...), w.answersReady))
 		for _, name := range removed {

@@ -43,6 +43,7 @@ type Answer struct {
 	Pollen []string `json:"pollen,omitempty"` // with ?pollen=1
 	// Forked lists the origins of the logs with a proven fork, with ?pollen=1.
 	Forked []string `json:"forked,omitempty"`
+	News            // with ?pollen=1
 	// Ticket is the body to post to CollectPath. It comes with ?pollen=1, if some head has no proof yet.
 	Ticket string `json:"ticket,omitempty"`
 }

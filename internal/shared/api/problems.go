@@ -5,7 +5,7 @@ import "strings"
 const betweenProblems = ". Also, "
 
 // Adrift is why a relay that still takes hand-ins gives no list of forks.
-const Adrift = "this relay has no way to an auditor, so it cannot know of new forks"
+const Adrift = "this relay has no recent word from an auditor that reaches most of the network, so it cannot know of new forks"
 
 // AddProblems adds to Problem those that are not empty, so that none hides another.
 func (s *Status) AddProblems(problems ...string) {

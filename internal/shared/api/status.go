@@ -160,6 +160,6 @@ type Heads struct {
 type Forks struct {
 	Forks []json.RawMessage `json:"forks"`
 	Next  string            `json:"next,omitempty"`
-	// Partial is set by a node that is cut off or removed, and so may lack some.
-	Partial bool `json:"partial,omitempty"`
+	// News has only Partial, unless the list is the brief one.
+	News
 }

@@ -8,6 +8,8 @@ import (
 	"net/url"
 	"strconv"
 	"time"
+
+	"keelstone.example/treepollen/internal/shared/api"
 )
 
 // ErrRival marks another edition with the node's own serial.
@@ -26,6 +28,11 @@ func (d *Directory) QueryForNewer() url.Values {
 		query.Set("signed", d.signedAt.Format(time.RFC3339Nano))
 	}
 	return query
+}
+
+// Edition is how a node names d to clients.
+func (d *Directory) Edition() api.Edition {
+	return api.Edition{Serial: d.Serial(), SignedAt: d.QueryForNewer().Get("signed")}
 }
 
 // IsNewsTo reports whether d may supersede the edition of the client that sent this query.

@@ -56,7 +56,7 @@ func (f *Feed) beatFor(auditor string) time.Duration {
 }
 
 // hold keeps a poll waiting until it has something to bring, and for that thing's beat.
-func (f *Feed) hold(ctx context.Context, want Want, signer Signer, nextSpell, newDirectory <-chan struct{}) {
+func (f *Feed) hold(ctx context.Context, want Want, signer Signer, wake, newDirectory <-chan struct{}) {
 	limit := minHold + clock.UntilPhase(holdTime, -minHold)
 	if want.Beat > 0 {
 		limit = clock.UntilBeat(maxBeat) + (backupBeats-1)*maxBeat
@@ -68,7 +68,7 @@ func (f *Feed) hold(ctx context.Context, want Want, signer Signer, nextSpell, ne
 		case <-news:
 			return true
 		case <-beat:
-		case <-nextSpell:
+		case <-wake:
 		case <-newDirectory:
 		case <-end.C:
 		case <-ctx.Done():

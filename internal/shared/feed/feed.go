@@ -24,6 +24,7 @@ import (
 	"keelstone.example/treepollen/internal/machine/host"
 	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/machine/peer"
+	"keelstone.example/treepollen/internal/shared/api"
 	"keelstone.example/treepollen/internal/shared/directory"
 	"keelstone.example/treepollen/internal/shared/heartbeat"
 )
@@ -68,6 +69,9 @@ type Options struct {
 	Settles func(Key) bool
 	// Unverified, if set, names the listed keys of which a peer may have a better record.
 	Unverified func(Key) bool
+	// Forked and Withheld give the lists of a bulletin. Only an auditor is asked for the second. Nil stands for none.
+	Forked   func() []string
+	Withheld func() []api.Withheld
 	// Version is told to auditors. By default it is the build's.
 	Version string
 }
@@ -88,15 +92,16 @@ type Feed struct {
 	// Heartbeat is nil at an auditor.
 	Heartbeat *heartbeat.Heartbeat
 
-	env      host.Env
-	options  Options
-	shelf    *shelf
-	outbox   [lanes]*outbox
-	spells   *spells
-	ready    *readiness
-	roll     roll
-	skips    skips
-	upgraded bool
+	env       host.Env
+	options   Options
+	shelf     *shelf
+	outbox    [lanes]*outbox
+	spells    *spells
+	ready     *readiness
+	roll      roll
+	skips     skips
+	bulletins bulletins
+	upgraded  bool
 
 	settler *settler
 	settled clock.Signal
@@ -123,7 +128,7 @@ type Feed struct {
 	// troubleChanged is when a report last named other auditors than the one before.
 	troubleChanged time.Time
 	unreached      string
-	// These are read without mu, for each request with pollen. shutOut is turnedAway for a relay that others like it still call.
+	// These are read without mu, for each request with pollen. shutOut is turnedAway for a node that others like it still call.
 	turnedAway, shutOut atomic.Bool
 	missed              missedEdition
 	warned              time.Time
@@ -133,6 +138,12 @@ type Feed struct {
 func New(env host.Env, options Options) *Feed {
 	if info, ok := debug.ReadBuildInfo(); ok && options.Version == "" {
 		options.Version = info.Main.Version
+	}
+	if options.Forked == nil {
+		options.Forked = func() []string { return nil }
+	}
+	if options.Withheld == nil {
+		options.Withheld = func() []api.Withheld { return nil }
 	}
 	f := &Feed{
 		Store: openStore(env.Store, options.Settles), env: env, options: options,
@@ -164,7 +175,7 @@ func (f *Feed) Run(ctx context.Context) {
 	defer must.Wait(&running)
 	jobs := []func(context.Context){f.followAuditors, f.tour, f.catchUp, f.checkReach, f.passEditions}
 	if f.options.Auditor {
-		jobs = append(jobs, f.compareWithAuditors, f.watchDepartures, f.tendSuccession)
+		jobs = append(jobs, f.compareWithAuditors, f.watchRelays, f.watchDepartures, f.tendSuccession)
 		for lane := range lanes {
 			running.Go(func() { f.sealBlocks(ctx, lane) })
 		}

@@ -3,6 +3,7 @@ package feed
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -31,8 +32,8 @@ type link struct {
 	Health
 	standIn bool
 	stop    context.CancelFunc
-	// ready and outnumbered are the auditor's word. level means that this node also has all its blocks.
-	ready, outnumbered, level bool
+	// ready is the auditor's word. level means that this node also has all its blocks.
+	ready, level bool
 	// outdated counts its last pages that came under an older directory than this node's.
 	outdated int
 	// failing is since when it has not been connected. tried is set by the first outcome.
@@ -45,6 +46,8 @@ type link struct {
 	rolled  time.Time
 	// timedOut is set if its last poll failed for want of time.
 	timedOut bool
+	// turnedAway is set once the auditor has refused this node's key, and until it is heard again.
+	turnedAway bool
 	// woken ends the rest of a lane's poll. inTurn, which is the poll's own, means that its last rest was whole.
 	woken  [lanes]clock.Signal
 	inTurn bool
@@ -156,7 +159,7 @@ func (f *Feed) follow(ctx context.Context, name string, lane Lane, l *link) {
 		if l.standIn {
 			return
 		}
-		f.awaitAnswer(ctx, name)
+		f.awaitAnswer(ctx, name, l)
 	}
 }
 
@@ -168,7 +171,7 @@ func (f *Feed) poll(ctx context.Context, name string, lane Lane, l *link) error 
 		have := f.vectorFor(name, want)
 		if want.Have = have; !want.Own {
 			want.Base, want.Turn, want.Have, told = want.Turn, rand.Uint64()|1, have.since(told), have
-			want.Beat = f.beatFor(name)
+			want.Beat, want.Stale = f.beatFor(name), f.isStale()
 		}
 		if want.Roll = (want.Own || f.troubled()) && lane == Main && time.Since(rolled) >= rollEvery-time.Duration(f.rests())*holdTime; want.Roll {
 			rolled = time.Now()
@@ -184,8 +187,7 @@ func (f *Feed) poll(ctx context.Context, name string, lane Lane, l *link) error 
 		level := f.isLevel(name, page)
 		f.mu.Lock()
 		l.Health, l.ready, l.level, l.tried = Health{Connected: true, LastHeard: clock.Now()}, page.Standing.Ready, level, true
-		l.timedOut = false
-		l.outnumbered = page.Standing.Outnumbered || l.outnumbered && !l.ready // After a restart it cannot tell until it has caught up.
+		l.timedOut, l.turnedAway = false, false
 		if len(page.Blocks) > 0 {
 			l.brought = l.LastHeard
 		}
@@ -211,9 +213,10 @@ func (f *Feed) poll(ctx context.Context, name string, lane Lane, l *link) error 
 		// A page of nothing new may come again, for instance while the two directories differ.
 		// It does not if its blocks have come another way meanwhile.
 		repeats := len(page.Blocks) > 0 && fresh == 0 && (!want.Own || len(f.vectorFor(name, want).since(have)) == 0)
+		refreshed := want.Stale && !f.isStale() // That is no flood.
 		if want.Wait = true; page.Serial > serial { // No poll is held then.
 			clock.Sleep(ctx, maxPause)
-		} else if !want.Own && !page.More || repeats {
+		} else if !want.Own && !page.More && !refreshed || repeats {
 			pause := pausePerAuditor * time.Duration(1+len(f.env.Directory.Get().Auditors()))
 			clock.Sleep(ctx, min(pause, maxPause, cmp.Or(want.Beat/2, pause))-time.Since(page.asked))
 		}
@@ -234,7 +237,7 @@ func (f *Feed) vectorFor(name string, want Want) Vector {
 }
 
 // awaitAnswer returns when a peer is back. Its pings overlap, so that a lost one does not delay that.
-func (f *Feed) awaitAnswer(ctx context.Context, name string) {
+func (f *Feed) awaitAnswer(ctx context.Context, name string, l *link) {
 	var pings sync.WaitGroup
 	defer must.Wait(&pings)
 	ctx, answered := context.WithCancel(ctx)
@@ -242,11 +245,15 @@ func (f *Feed) awaitAnswer(ctx context.Context, name string) {
 	for pause := minRetry; clock.Sleep(ctx, pause); pause = min(2*pause, maxRetry) {
 		pings.Go(func() {
 			done := f.env.Peers.Ask(name)
-			if _, err := call(ctx, f, name, Ping, false); err != nil {
-				done(err)
-			} else {
+			_, err := call(ctx, f, name, Ping, false)
+			if err == nil {
 				answered()
+				return
 			}
+			done(err)
+			f.mu.Lock()
+			defer f.mu.Unlock()
+			l.turnedAway = l.turnedAway || errors.Is(err, peer.ErrTurnedAway)
 		})
 	}
 }
@@ -271,6 +278,7 @@ func (f *Feed) pull(ctx context.Context, name string, want Want) (page Page, fre
 		page.Gone = Vector{}
 	}
 	fresh, err = f.takeBlocks(ctx, name, page.Blocks)
+	f.takeBulletin(name, page)
 	return page, fresh, err
 }
 

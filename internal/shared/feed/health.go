@@ -6,11 +6,9 @@ import (
 	"errors"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"keelstone.example/treepollen/internal/machine/clock"
-	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/shared/api"
 	"keelstone.example/treepollen/internal/shared/directory"
@@ -67,7 +65,7 @@ func (f *Feed) WhyRemoved() string {
 	switch {
 	case f.IsRemoved():
 		return RemovedProblem
-	case f.turnedAway.Load(), f.shutOut.Load():
+	case f.turnedAway.Load(), f.shutOut.Load() && f.isStale():
 		return turnedAwayProblem
 	}
 	return ""
@@ -78,14 +76,20 @@ func (f *Feed) WhyPartial() string {
 	switch cause := f.WhyRemoved(); {
 	case cause != "":
 		return cause
-	case f.ready.outnumbered.Load():
+	case f.isOutnumbered():
 		return outnumberedProblem
-	case f.isAdrift():
+	case !f.options.Auditor && f.isStale():
 		return api.Adrift
-	case f.hearsOnlyOutnumbered():
-		return api.Adrift + ": those that it reaches are cut off themselves"
 	}
 	return ""
+}
+
+// CutOff reports whether this node reaches no auditor, and no peer has called it for a while.
+func (f *Feed) CutOff() bool {
+	f.mu.Lock()
+	uncalled := clock.Now().Sub(f.lastCalled) >= uncalledLimit
+	f.mu.Unlock()
+	return uncalled && len(f.inTouch()) == 0
 }
 
 // Problem says why this node cannot do its job, or cannot catch up. It is empty if all is well.
@@ -105,9 +109,9 @@ func (f *Feed) Problem() string {
 		return "this node cannot know what it has missed until more of these answer or leave the directory: " + strings.Join(first(silent, 5), ", ")
 	}
 	f.mu.Lock()
-	defer f.mu.Unlock()
 	problem := cmp.Or(f.editionProblem(d), f.unreached)
-	if problem == "" && f.ready.outnumbered.Load() {
+	f.mu.Unlock()
+	if problem == "" && f.isOutnumbered() {
 		return outnumberedProblem
 	}
 	return problem
@@ -116,11 +120,8 @@ func (f *Feed) Problem() string {
 // checkReach finds out whether peers can call this node. One failed round proves little, since a
 // peer pauses between its dials to a node that was down.
 func (f *Feed) checkReach(ctx context.Context) {
-	var watching sync.WaitGroup
-	defer must.Wait(&watching)
-	watching.Go(func() { f.watchMajority(ctx) })
 	for suspicion := ""; clock.AwaitBeat(ctx, callBackPause); {
-		f.shutOut.Store(f.isAdrift() && f.auditorsTurnAway(ctx))
+		f.shutOut.Store(f.isStale() && len(f.followed(func(l *link) bool { return l.turnedAway })) > 0)
 		problem := f.askForCall(ctx)
 		f.mu.Lock()
 		if suspicion != "" && problem != "" && clock.Now().Sub(f.lastCalled) >= uncalledLimit {

@@ -45,8 +45,6 @@ type Standing struct {
 	Age     time.Duration `cbor:",omitzero"`
 	// NewDisk names the disk of a relay that is Blank only because that has never caught up.
 	NewDisk uint64 `cbor:",omitzero"`
-	// Outnumbered means that it is an auditor on the small side of a partition.
-	Outnumbered bool `cbor:",omitzero"`
 }
 
 // Want asks for the blocks of a lane.
@@ -63,6 +61,7 @@ type Want struct {
 	Wait       bool   `cbor:",omitzero"` // Wait a few seconds for a block.
 	Trade      bool   `cbor:",omitzero"` // Send Page.Have.
 	Roll       bool   `cbor:",omitzero"` // Send Page.Roll, or to a relay Page.Unheard.
+	Stale      bool   `cbor:",omitzero"` // A fresh bulletin ends the wait.
 	// Beat, unless zero, lets blocks that have only heads wait for the next multiple of it on the clock.
 	Beat time.Duration `cbor:",omitzero"`
 	// Spell, unless zero, is the last Page.Spell. Another ends the wait.
@@ -91,6 +90,9 @@ type Page struct {
 	// Spell names the last run of the node's own Unresolved blocks. SpellOver means that no more belong to it.
 	Spell     uint64 `cbor:",omitzero"`
 	SpellOver bool   `cbor:",omitzero"`
+	// Bulletin is for a relay, if it is fresh. BulletinAge counts to the call's arrival, and so may be negative.
+	Bulletin    *Bulletin     `cbor:",omitzero"`
+	BulletinAge time.Duration `cbor:",omitzero"`
 
 	asked time.Time // by the caller's clock
 	// ahead means that the node is a relay, and may have heads for which the caller can get no block.

@@ -32,13 +32,13 @@ type readiness struct {
 	done                      chan struct{}
 	changed                   clock.Signal
 	blank, hasVitals, founder atomic.Bool
-	// outnumbered is set while this auditor is on the small side of a partition.
-	outnumbered atomic.Bool
-	diskName    uint64
+	diskName                  uint64
 
 	mu sync.Mutex
 	// began is when the latest inquiry did, and confirmed when the last that succeeded did.
 	began, confirmed time.Time
+	// relaysHeard is when half of an auditor's relays last answered it.
+	relaysHeard time.Time
 	// heard has the peers of which this node has everything, and vitals those of which it has the evidence.
 	heard, vitals map[string]Standing
 	// tried is true for a peer that answered a ping, and false for one that failed.

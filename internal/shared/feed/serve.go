@@ -78,7 +78,7 @@ func (f *Feed) servePull(ctx context.Context, from string, want Want) (page Page
 	if want.Lane >= lanes {
 		return page, errors.New("unknown lane")
 	}
-	signer := anySigner
+	signer, arrived := anySigner, time.Now()
 	if want.Own {
 		signer = f.signer()
 	}
@@ -92,13 +92,18 @@ func (f *Feed) servePull(ctx context.Context, from string, want Want) (page Page
 		f.roll.note(from, want.Version, want.Problem)
 	}
 	changed := f.env.Directory.Changed()
-	spell, spellOver, nextSpell := f.spells.latest()
+	spell, spellOver, wake := f.spells.latest()
 	if want.Spell == 0 {
-		want.Spell, nextSpell = spell, nil
+		want.Spell, wake = spell, nil
+	}
+	if want.Stale && !f.ready.isDone() {
+		wake = f.ready.done
+	} else if want.Stale && !f.Bulletin().IsStale() {
+		want.Wait = false
 	}
 	if page.Closed = !f.carries(want.Lane); !page.Closed {
 		if want.Wait && want.Spell == spell && want.Serial >= f.env.Directory.Get().Serial() {
-			f.hold(ctx, want, signer, nextSpell, changed)
+			f.hold(ctx, want, signer, wake, changed)
 			spell, spellOver, _ = f.spells.latest()
 		}
 		page = f.shelf.pageFor(want.Have, want.Lane, signer)
@@ -111,6 +116,11 @@ func (f *Feed) servePull(ctx context.Context, from string, want Want) (page Page
 		}
 	}
 	page.Evidence, page.Standing = f.evidenceDigest(), f.standing()
+	if !f.isAuditor(from) {
+		if b := f.Bulletin(); !b.IsStale() {
+			page.Bulletin, page.BulletinAge = &b.Bulletin, arrived.Sub(b.At)
+		}
+	}
 	if !f.options.Auditor {
 		if page.Route = f.route(); !f.isAuditor(from) {
 			page.Gone = nil

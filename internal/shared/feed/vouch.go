@@ -14,7 +14,7 @@ const copies = 3
 
 // standing is this node's word on its own knowledge.
 func (f *Feed) standing() Standing {
-	s := Standing{Blank: f.isBlank(), Ready: f.ready.isDone(), Outnumbered: f.ready.outnumbered.Load()}
+	s := Standing{Blank: f.isBlank(), Ready: f.ready.isDone()}
 	if s.Blank && !f.options.Auditor && !f.Lags() {
 		s.NewDisk = f.ready.diskName
 	}

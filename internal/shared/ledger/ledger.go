@@ -12,6 +12,7 @@ import (
 	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/host"
 	"keelstone.example/treepollen/internal/machine/must"
+	"keelstone.example/treepollen/internal/shared/api"
 	"keelstone.example/treepollen/internal/shared/entry"
 	"keelstone.example/treepollen/internal/shared/feed"
 	"keelstone.example/treepollen/internal/shared/mirror"
@@ -27,6 +28,8 @@ type Judge interface {
 	Grew(log head.LogID, first, last int64)
 	// LastHeads names the heads that a relay begins with.
 	LastHeads() []feed.Key
+	// AllWithheld lists the logs that are reported for withholding.
+	AllWithheld() []api.Withheld
 	// IsHome reports whether this auditor keeps the old heads of a size.
 	IsHome(log head.LogID, size int64) bool
 	// Provisional is the verdict on an open head that holds until a poll passes it.
@@ -92,6 +95,7 @@ func New(env host.Env, options Options) *Ledger {
 		Vital:   []byte{entry.KindEvidence, entry.KindRate},
 		Settles: func(key feed.Key) bool { return key[0] == entry.KindHead },
 
+		Forked:     l.Forked,
 		Unverified: l.isUnverifiedEvidence,
 	}
 	grew := l.grew
@@ -108,7 +112,7 @@ func New(env host.Env, options Options) *Ledger {
 	if judge := options.Judge; judge != nil {
 		feeds.Sink, feeds.Auditor, feeds.Settles = l.sinkFor(judge.Take), true, nil
 		reportAges.Handle(env.Mux, l.serveReportAges)
-		feeds.LastHeads = judge.LastHeads
+		feeds.LastHeads, feeds.Withheld = judge.LastHeads, judge.AllWithheld
 		mirrors.Auditor, mirrors.Home = true, judge.IsHome
 		mirrors.CutOff = func() bool { return l.Feed.CutOff() }
 		mirrors.OnPoll = func(_ *mirror.Mirror, polled head.Head) { judge.Polled(polled) }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"time"
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/shared/api"
@@ -154,9 +155,21 @@ func (l *Ledger) addHeadsOf(page *HeadsPage, key feed.Key) (room bool) {
 	return page.hasRoom()
 }
 
+// ClientNews dates this node's list of forks, if that is read afterwards. It does not set Partial, but isStale says when that is due.
+func (l *Ledger) ClientNews() (news api.News, isStale func() bool) {
+	d, bulletin := l.env.Directory.Get(), l.Feed.Bulletin()
+	news = api.News{AsOf: bulletin.At.UTC().Truncate(time.Second), Withheld: bulletin.Withheld, Edition: d.Edition()}
+	return news, func() bool { return bulletin.IsStale() || l.env.Directory.Get() != d }
+}
+
 // forks shows what a node that is cut off has, but not that there is none.
 func (l *Ledger) forks(_ context.Context, q Question) (any, error) {
-	page, cause := l.pageOfForks(q), l.Feed.WhyPartial()
+	cause := l.Feed.WhyPartial() // The list must be no older than what dates it.
+	news, _ := l.ClientNews()
+	page := l.pageOfForks(q)
+	if q.Values.Get("brief") == "1" {
+		page.News = news
+	}
 	if page.Partial = cause != ""; page.Partial && len(page.Forks) == 0 && q.After == (feed.Key{}) {
 		return nil, fmt.Errorf("%w: %s", ErrUnavailable, cause)
 	}

@@ -10,14 +10,18 @@ import (
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/shared/api"
+	"keelstone.example/treepollen/internal/shared/directory"
 )
 
 // Status describes what both roles know. The node is ready or not by its role's measure.
 func (l *Ledger) Status(ready bool) api.Status {
 	d, problem := l.env.Directory.Get(), l.hindrance()
-	self, _ := d.Node(l.env.Self)
+	role := directory.Relay // The directory does not list a node that is removed.
+	if l.judged {
+		role = directory.Auditor
+	}
 	status := api.Status{
-		Name: l.env.Self, Version: l.env.Version, Role: string(self.Role), Ready: ready && problem == "" && !l.Feed.Lags(), Problem: problem, Directory: d.Serial(),
+		Name: l.env.Self, Version: l.env.Version, Role: string(role), Ready: ready && problem == "" && !l.Feed.Lags(), Problem: problem, Directory: d.Serial(),
 		Logs: []api.LogStatus{}, Peers: []api.PeerStatus{}, Forgers: append([]string{}, l.env.Bans.Forgers()...),
 	}
 	if lag := clock.Lag().Abs(); lag > clock.MaxLag {
