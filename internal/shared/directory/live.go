@@ -26,6 +26,7 @@ type edition struct {
 	directory *Directory
 	replaced  chan struct{}
 	split     atomic.Bool
+	history   []earlier // the newest first
 }
 
 // NewLive starts from d. If save is not nil, it must make a newer directory
@@ -90,7 +91,7 @@ func (l *Live) take(data []byte, onRival func(old, next *Directory) error) error
 	if quicken := old.directory.quicken; quicken != nil {
 		next = next.WithQuickLogs(quicken)
 	}
-	l.current.Store(&edition{directory: next, replaced: make(chan struct{})})
+	l.current.Store(&edition{directory: next, replaced: make(chan struct{}), history: old.historyFor(next)})
 	close(old.replaced)
 	return nil
 }

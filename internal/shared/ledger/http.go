@@ -94,7 +94,7 @@ func WriteError(w http.ResponseWriter, code int, cause string) {
 	WriteJSON(w, code, map[string]string{"error": cause})
 }
 
-// serveDirectory spares the file a client that names its serial, as each does every round.
+// serveDirectory spares the file a client that names its serial.
 func (l *Ledger) serveDirectory(w http.ResponseWriter, r *http.Request) {
 	d := l.env.Directory.Get()
 	w.Header().Set("Access-Control-Allow-Origin", "*")
@@ -107,7 +107,7 @@ func (l *Ledger) serveDirectory(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	w.Header().Set("Content-Type", "text/plain; charset=utf-8")
-	signed := d.Short()
+	signed := l.env.Directory.ShortFor(r.URL.Query())
 	if r.URL.Query().Get("shards") == "1" {
 		signed = d.Bytes()
 	}
