@@ -44,6 +44,9 @@ var (
 	ErrForked     = errors.New("a log that you use has forked")
 	ErrDistrusted = errors.New("the log is marked as distrusted, so rely on none of its heads")
 	ErrSetAside   = errors.New("a head of a log that you use cannot be proven, since no key that signed it is listed now")
+	ErrWithheld   = errors.New("the log is reported for withholding the proof of your head, so do not rely on it")
+	ErrUnproven   = errors.New("a head is unproven")
+	ErrNoNews     = errors.New("no relay gave the news of forks")
 	ErrFull       = errors.New("the client holds too many unproven heads of this log")
 	ErrLocked     = errors.New("another client is using this state file")
 	ErrClosed     = errors.New("the client is closed")
@@ -62,6 +65,9 @@ type Config struct {
 	StateFile   string        // empty keeps everything in memory only
 	HeadsPerLog int           // above this, rounds report ErrFull; zero means DefaultHeadsPerLog
 	Wait        time.Duration // zero means DefaultWait or longer; negative waits only for a head that is a side of evidence
+
+	// RequireProof makes a round that leaves any head unproven return ErrUnproven, even if the head is only young.
+	RequireProof bool
 
 	// ShareStateFile unlocks the state file while a round waits for verdicts, so that the
 	// next run can keep its heads. It is for a program that runs one round and exits.

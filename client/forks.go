@@ -4,20 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"slices"
 
 	"keelstone.example/treepollen/evidence"
 	"keelstone.example/treepollen/head"
-	"keelstone.example/treepollen/internal/machine/strictjson"
 	"keelstone.example/treepollen/internal/shared/api"
 )
 
-const (
-	// newsPath gives one piece of evidence for each forked log, the same to everybody.
-	newsPath   = "/v1/forks?brief=1"
-	reportPath = "/v1/evidence"
-)
+const reportPath = "/v1/evidence"
 
 // Fork is verified evidence that a log has signed two histories.
 type Fork struct {
@@ -203,42 +197,6 @@ func (s *state) acquit(proven []head.Head) map[head.ID]*evidence.Evidence {
 		s.addFork(fork)
 	}
 	return conflicts
-}
-
-// fetchNews gets the evidence behind a relay's list of forked logs. Whether it
-// asks does not depend on which logs the client uses, or on its own conflicts. A
-// client that has seen no list, as with nothing to hand in, always asks.
-func (r *round) fetchNews(ctx context.Context, s state) error {
-	isNews := func(origin string) bool { return !s.hasFork(origin, head.Head{}) }
-	first := slices.IndexFunc(r.relays.URLs, func(relay string) bool {
-		return len(r.outcomes) == 0 || slices.Contains(r.listless, relay) || slices.ContainsFunc(r.forked[relay], isNews)
-	})
-	if first < 0 {
-		return nil
-	}
-	for _, relay := range slices.Concat(r.relays.URLs[first:], r.relays.URLs[:first]) {
-		var page api.Forks
-		if status, data, _ := r.relays.request(ctx, relay, newsPath, nil); status != http.StatusOK || strictjson.Unmarshal(data, &page) != nil {
-			continue
-		}
-		for _, piece := range page.Forks {
-			if e, err := evidence.Parse(r.logs, piece); err == nil {
-				r.forks = append(r.forks, Fork{Evidence: e})
-			}
-		}
-		if !page.Partial {
-			return nil
-		}
-	}
-	// No relay has denied the rumours. Only one that is unanswered, of a log in use, leaves the client in doubt.
-	isDoubt := func(origin string) bool {
-		isOfIt := func(f Fork) bool { return f.Evidence.Origin() == origin }
-		return slices.Contains(s.used, origin) && !s.hasForked(origin) && !slices.ContainsFunc(r.forks, isOfIt)
-	}
-	if len(r.outcomes) > 0 && !slices.ContainsFunc(r.relays.URLs, func(relay string) bool { return slices.ContainsFunc(r.forked[relay], isDoubt) }) {
-		return nil
-	}
-	return errors.New("no relay gave the news of forks")
 }
 
 // Report sends evidence to the auditor at a URL, which verifies and spreads it.

@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"net/url"
+	"reflect"
 	"slices"
 	"strings"
 
@@ -64,29 +66,49 @@ func (config Config) network(stored storedDirectory) (n network, err error) {
 	return n, nil
 }
 
-// relays gives the relays to try in a round: the configured ones, starting one further on each
+// judgesAs reports whether the two have the same logs and auditors.
+func (n network) judgesAs(other network) bool {
+	isSame := func(a, b directory.Node) bool { return a.Name == b.Name && a.Key.Equal(b.Key) }
+	return n.directory != nil && other.directory != nil && reflect.DeepEqual(n.logs.Configs(), other.logs.Configs()) &&
+		n.directory.Quorum() == other.directory.Quorum() && slices.EqualFunc(n.directory.Auditors(), other.directory.Auditors(), isSame)
+}
+
+// turn is how many rounds there have been, and the relay at which the last began.
+type turn struct {
+	rounds uint64
+	first  string
+}
+
+// nextRelays gives the URLs that the next round will try.
+func (c *Client) nextRelays() []string {
+	s := c.current()
+	return c.relaysAfter(s.network, turn{s.rounds, s.first}).URLs
+}
+
+// relaysAfter gives the relays to try in a round: the configured ones, starting one further on each
 // time, or else some of the directory's at random. The last round's first relay is not first again.
-func (c *Client) relays(s state) Relays {
+func (c *Client) relaysAfter(known network, last turn) Relays {
 	relays := c.config.Relays
 	if n := uint64(len(relays.URLs)); n > 0 {
-		relays.URLs = startingPast(s.first, slices.Concat(relays.URLs[s.rounds%n:], relays.URLs[:s.rounds%n]))
-	} else if s.directory != nil {
+		relays.URLs = startingPast(last.first, rotated(relays.URLs, int(last.rounds%n)))
+	} else if known.directory != nil {
 		var drawn []string
-		listed := s.directory.Relays()
-		for _, i := range rand.New(rand.NewPCG(c.seed, s.rounds)).Perm(len(listed)) {
+		listed := known.directory.Relays()
+		for _, i := range rand.New(rand.NewPCG(c.seed, last.rounds)).Perm(len(listed)) {
 			if listed[i].URL != "" {
 				drawn = append(drawn, listed[i].URL)
 			}
 		}
-		relays.URLs = startingPast(s.first, drawn)[:min(len(drawn), relaysPerRound)]
+		relays.URLs = startingPast(last.first, drawn)[:min(len(drawn), relaysPerRound)]
 	}
 	return relays
 }
 
+func rotated(urls []string, by int) []string { return slices.Concat(urls[by:], urls[:by]) }
+
 // startingPast rotates urls until another than last comes first, if there is another.
 func startingPast(last string, urls []string) []string {
-	first := max(0, slices.IndexFunc(urls, func(url string) bool { return url != last }))
-	return slices.Concat(urls[first:], urls[:first])
+	return rotated(urls, max(0, slices.IndexFunc(urls, func(url string) bool { return url != last })))
 }
 
 // Logs returns the logs that the client knows now. A new client that relies on
@@ -101,15 +123,31 @@ func (c *Client) Serial() uint64 {
 	return 0
 }
 
-// Refresh looks for a newer directory. Each round does so too, unless Refresh was
-// called since the last. It asks a relay, and Config.Directory only if none answers,
+// CheckAuditors returns an error if the auditors of the directory in use cannot meet Config.Auditors, so that no head would ever be proven.
+func (c *Client) CheckAuditors() error {
+	d := c.current().directory
+	if d == nil || c.config.Auditors == nil {
+		return nil
+	}
+	auditors := map[string]ed25519.PublicKey{}
+	for _, auditor := range d.Auditors() {
+		auditors[auditor.Name] = auditor.Key
+	}
+	if c.config.Auditors.CanBeMetBy(auditors) {
+		return nil
+	}
+	return fmt.Errorf("relays carry only the cosignatures of the auditors in directory %d, and those cannot meet this quorum, so no head can be proven", d.Serial())
+}
+
+// Refresh looks for a newer directory. A round does so too when a relay
+// names one. It asks a relay, and Config.Directory only if none answers,
 // so that no one server sees every client. After an error the old directory stays in use.
 func (c *Client) Refresh(ctx context.Context) error {
 	if c.config.Keeper == "" {
 		return nil
 	}
 	c.refreshed.Store(true)
-	return c.refreshFrom(ctx, append(c.relays(c.current()).URLs, c.config.Directory)...)
+	return c.refreshFrom(ctx, append(c.nextRelays(), c.config.Directory)...)
 }
 
 // OpenHeld verifies a checkpoint like [head.Logs.OpenHeld], and looks for a newer directory before it refuses.
@@ -136,7 +174,7 @@ func (c *Client) RefreshUntil(ctx context.Context, enough func(*head.Logs) bool)
 		return nil
 	}
 	var failures []error
-	relays := c.relays(c.current()).URLs
+	relays := c.nextRelays()
 	for _, relay := range relays {
 		if err := c.refreshFrom(ctx, relay); err != nil {
 			failures = append(failures, err)
@@ -176,10 +214,19 @@ func (c *Client) fetchDirectory(ctx context.Context, address string) error {
 	if strings.HasSuffix(address, "/directory") {
 		path = ""
 	}
-	if d != nil {
-		path += "?" + d.QueryForNewer().Encode()
+	get := func(query func() url.Values) (int, []byte, error) {
+		if d == nil {
+			return c.config.Relays.request(ctx, address, path, nil)
+		}
+		return c.config.Relays.request(ctx, address, path+"?"+query().Encode(), nil)
 	}
-	status, data, err := c.config.Relays.request(ctx, address, path, nil)
+	status, data, err := get(d.QueryForDelta)
+	if d != nil && directory.IsDelta(data) {
+		if signed, err := d.Apply(data); err == nil && c.UseDirectory(signed) == nil {
+			return nil
+		}
+		status, data, err = get(d.QueryForNewer) // Two editions can have one name.
+	}
 	switch {
 	case err != nil:
 		return err

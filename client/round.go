@@ -21,7 +21,7 @@ type Outcome struct {
 	// CoveredBy is the cosigned head that this one was proven a prefix of, upon
 	// which the client let it go. It is zero if the client still holds the head.
 	CoveredBy head.Head
-	// Cause says why the client still holds the head.
+	// Cause says why the client still holds the head. A round with any such head is no all-clear.
 	Cause Cause
 	// Conflict is the verified evidence against the head, if Cause is Conflicts.
 	Conflict *evidence.Evidence
@@ -39,7 +39,8 @@ const (
 	Waiting    Cause = "no verdict came in time; the relay may be waiting for a crowd, or for an auditor"
 	TicketLost Cause = "the relay lost its ticket"
 	Unjudged   Cause = "auditors hold it and cannot judge it yet; the log may be withholding its proof"
-	NoQuorum   Cause = "too few auditors that this client knows have cosigned; they may be down, or their keys have changed"
+	Withheld   Cause = "the log is reported for withholding its proof"
+	NoQuorum   Cause = "too few auditors that this client knows have cosigned; they may be down, have new keys, or not be this network's"
 	UnknownKey Cause = "the public head verifies under no key that this client knows; the log's key may have changed"
 	BadProof   Cause = "the relay's proof does not verify"
 )
@@ -47,13 +48,13 @@ const (
 // round is one call of Pollinate. It works on a copy of the state.
 type round struct {
 	voucher
+	news
 	relays   Relays
+	last     turn
 	outcomes []Outcome
 	tickets  []ticket
-	forks    []Fork              // verified in this round
-	forked   map[string][]string // by relay: the logs that it says have forked
-	listless []string            // the relays whose answers lack the pollen, and so that list
-	before   state               // what earlier rounds have told
+	forks    []Fork // verified in this round
+	before   state  // what earlier rounds have told
 	// lastChance is set if the state cannot be saved. No later round may then make up
 	// for a relay that acknowledges a head and drops it, so unproven heads go to all.
 	lastChance bool
@@ -67,36 +68,28 @@ type round struct {
 //
 // The error wraps [ErrConflict] or [ErrForked] while [Client.Forks] has evidence,
 // [ErrSetAside] once for a head of a log in use whose key is no longer listed, and [ErrFull] while a log's heads pile up.
-// It wraps [ErrDistrusted] once, when a log in use has become distrusted.
+// It wraps [ErrDistrusted] once, when a log in use has become distrusted, [ErrWithheld] while a head's log is
+// reported for withholding its proof, and [ErrNoNews] if the relays asked cannot know of new forks.
 // Any other error means that some head was not taken, that the state is not saved, or that no node
-// gave the directory or the news of forks. The outcomes are valid either way.
+// gave the directory. The outcomes are valid either way.
+//
+// No error does not mean that every head is proven: see [Outcome.Cause] and Config.RequireProof.
+// When ctx ends, the round saves what it has learned and returns at once.
 func (c *Client) Pollinate(ctx context.Context) ([]Outcome, error) {
-	var refreshErr error
-	if !c.refreshed.Load() {
-		refreshErr = c.Refresh(ctx)
+	r, visitErr := c.visitUnderNewest(ctx)
+	if errors.Is(visitErr, ErrClosed) {
+		return nil, visitErr
 	}
-	c.refreshed.Store(false)
-	r, err := c.startRound()
-	if errors.Is(err, ErrClosed) {
-		return nil, err
-	}
-	r.lastChance = err != nil
-	handInErr := r.handIn(ctx)
-	if handInErr != nil && c.config.Keeper != "" && c.config.Directory != "" {
-		// Relays that have left the network may still run, and serve their last directory.
-		refreshErr = c.refreshFrom(ctx, c.config.Directory)
-	}
-	newsErr := r.fetchNews(ctx, c.current())
 	// Evidence goes to the disk before the wait.
-	err = c.update(func(s *state) error {
+	err := c.update(func(s *state) error {
 		s.noteNews(r.forks)
 		return r.apply(s)
 	})
 	if !errors.Is(err, ErrClosed) && len(r.tickets) > 0 {
-		saved, wait := c.current(), cmp.Or(c.config.Wait, r.patience())
+		saved := c.current()
 		c.release()
 		began := time.Now()
-		r.followTickets(ctx, wait, r.isWorthWaiting(&r.before))
+		r.awaitVerdicts(ctx, c.config.Wait)
 		// Only a ticket can clear a bystander's old head, so a short wait must not condemn it.
 		r.followTickets(ctx, DefaultWait-time.Since(began), func(at int) bool { return r.isSuspect(&saved, at) })
 	}
@@ -110,27 +103,103 @@ func (c *Client) Pollinate(ctx context.Context) ([]Outcome, error) {
 	s := c.current()
 	alarms = cmp.Or(alarms, s.forkError()) // A client that was closed meanwhile still has its evidence.
 	fullErr := s.fullError(cmp.Or(c.config.HeadsPerLog, DefaultHeadsPerLog))
-	return r.outcomes, errors.Join(alarms, refreshErr, handInErr, newsErr, cutErr, err, fullErr)
+	return r.outcomes, errors.Join(alarms, r.tellUnproven(c.config.RequireProof), visitErr, cutErr, err, fullErr)
+}
+
+// visitUnderNewest hands the heads in and gets the news. That names the relay's edition
+// of the directory, so the client asks for the directory only if it is another.
+func (c *Client) visitUnderNewest(ctx context.Context) (*round, error) {
+	var refreshErr error
+	if c.Serial() == 0 && !c.refreshed.Load() {
+		refreshErr = c.Refresh(ctx)
+	}
+	refreshed := c.refreshed.Swap(false)
+	r, err := c.startRound()
+	if errors.Is(err, ErrClosed) {
+		return nil, err
+	}
+	handInErr, newsErr := r.visit(ctx)
+	if c.config.Keeper == "" {
+		return r, errors.Join(handInErr, newsErr)
+	}
+	known := c.current().stored
+	if r.mayBeOutdated(refreshed) {
+		first := max(slices.Index(r.relays.URLs, r.fresh.relay), 0)
+		refreshErr = c.refreshFrom(ctx, append(rotated(r.relays.URLs, first), c.config.Directory)...)
+	}
+	if handInErr != nil && refreshErr == nil && c.config.Directory != "" {
+		// Relays that have left the network may still run, and serve their last directory.
+		refreshErr = c.refreshFrom(ctx, c.config.Directory)
+	}
+	if refreshErr != nil && c.Serial() > 0 {
+		refreshErr = fmt.Errorf("went on with directory %d, which may be old: %w", c.Serial(), refreshErr)
+	}
+	// Nothing is applied yet. Most editions only change relays, and must not double the network's load.
+	newest := c.current().network
+	if newest.stored != known && ctx.Err() == nil && (handInErr != nil || newsErr != nil || !newest.judgesAs(r.network)) {
+		r = c.restartRound(r)
+		handInErr, newsErr = r.visit(ctx)
+	}
+	return r, errors.Join(refreshErr, handInErr, newsErr)
+}
+
+// mayBeOutdated reports whether there may be a newer directory than the round's.
+func (r *round) mayBeOutdated(justRefreshed bool) bool {
+	named := r.fresh.Edition
+	if named.Serial == 0 || r.directory == nil {
+		return !justRefreshed
+	}
+	return named.Serial >= r.directory.Serial() && named != r.directory.Edition()
+}
+
+func (r *round) visit(ctx context.Context) (handInErr, newsErr error) {
+	handInErr = r.handIn(ctx)
+	newsErr = r.fetchNews(ctx, r.before)
+	r.checkWithheld(ctx)
+	return handInErr, newsErr
 }
 
 // startRound moves on to the next first relay before any is asked, so that
 // neither an answer nor a crash can pin the client to one relay.
-func (c *Client) startRound() (*round, error) {
-	r := &round{forked: map[string][]string{}}
-	return r, c.update(func(s *state) error {
-		r.voucher, r.relays = newVoucher(s.network), c.relays(*s)
-		if s.rounds++; len(r.relays.URLs) > 0 {
-			s.first = r.relays.URLs[0]
-		}
+func (c *Client) startRound() (r *round, err error) {
+	err = c.update(func(s *state) error {
+		last := turn{s.rounds, s.first}
+		s.rounds++
 		for i := range s.held {
 			s.held[i].Rounds++
-			r.outcomes = append(r.outcomes, Outcome{Held: s.held[i], Cause: NotTaken})
 		}
-		r.before = s.clone()
-		// The usual pollen may lack the auditors that this client has chosen, but it is fresher.
-		r.allCosigners = c.config.Auditors != nil && isFullTurn(s.rounds, len(c.config.Relays.URLs)) && slices.ContainsFunc(s.held, func(h Held) bool { return h.Rounds > 1 })
+		r = c.newRound(s, last)
 		return nil
 	})
+	if r != nil {
+		r.lastChance = err != nil
+	}
+	return r, err
+}
+
+// restartRound gives the round that would have begun under the present directory.
+func (c *Client) restartRound(old *round) *round {
+	r := old
+	err := c.update(func(s *state) error {
+		r = c.newRound(s, old.last)
+		return nil
+	})
+	r.lastChance = err != nil
+	return r
+}
+
+func (c *Client) newRound(s *state, last turn) *round {
+	r := &round{voucher: newVoucher(s.network), news: news{forked: map[string][]string{}}, relays: c.relaysAfter(s.network, last), last: last}
+	if len(r.relays.URLs) > 0 {
+		s.first = r.relays.URLs[0]
+	}
+	for _, h := range s.held {
+		r.outcomes = append(r.outcomes, Outcome{Held: h, Cause: NotTaken})
+	}
+	r.before = s.clone()
+	// The usual pollen may lack the auditors that this client has chosen, but it is fresher.
+	r.allCosigners = c.config.Auditors != nil && isFullTurn(s.rounds, len(c.config.Relays.URLs)) && slices.ContainsFunc(s.held, func(h Held) bool { return h.Rounds > 1 })
+	return r
 }
 
 // isFullTurn picks every other round, such that each relay of a list comes first in both kinds.
@@ -173,7 +242,10 @@ func (r *round) handIn(ctx context.Context) error {
 func (r *round) hear(relay string, indexes []int, answer *api.Answer) {
 	// A proxy may have dropped the query. A busy relay leaves the pollen out too, and is spared a further request.
 	isBusy := slices.ContainsFunc(answer.Heads, func(said api.Result) bool { return said.Status == Retry })
-	if r.forked[relay] = answer.Forked; answer.Pollen == nil && answer.Forked == nil && !isBusy {
+	r.forked[relay] = answer.Forked
+	if answer.Pollen != nil || answer.Forked != nil || answer.Partial {
+		r.note(relay, answer.News)
+	} else if !isBusy {
 		r.listless = append(r.listless, relay)
 	}
 	for i, said := range answer.Heads {

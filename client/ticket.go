@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"slices"
@@ -62,6 +63,14 @@ func (r *round) patience() time.Duration {
 	return min(DefaultWait<<min(max(rounds-2, 0), 4), longestWait)
 }
 
+// awaitVerdicts follows the tickets for the configured wait. The longer ones are for slow crowds, and a head that auditors hold has had its crowd.
+func (r *round) awaitVerdicts(ctx context.Context, wait time.Duration) {
+	isWorthWaiting, heldUntil := r.isWorthWaiting(&r.before), time.Now().Add(cmp.Or(wait, DefaultWait))
+	r.followTickets(ctx, cmp.Or(wait, r.patience()), func(at int) bool {
+		return isWorthWaiting(at) && (r.outcomes[at].Cause != Unjudged || time.Now().Before(heldUntil))
+	})
+}
+
 // followTickets asks at growing gaps, until every awaited head has its verdict or the time is up.
 func (r *round) followTickets(ctx context.Context, wait time.Duration, isAwaited func(at int) bool) {
 	end, isOpen := time.Now().Add(wait), func(t ticket) bool { return t.covers(isAwaited) }
@@ -98,7 +107,9 @@ func (r *round) collect(ctx context.Context, t ticket) {
 	var collection api.Collection
 	if status == http.StatusNotFound {
 		for _, at := range t.open {
-			r.explain(at, TicketLost)
+			if r.outcomes[at].Cause != Unjudged {
+				r.explain(at, TicketLost)
+			}
 		}
 		clear(t.open)
 	}
@@ -111,7 +122,8 @@ func (r *round) collect(ctx context.Context, t ticket) {
 		case api.Waiting:
 			continue
 		case api.Held:
-			r.explain(at, Unjudged)
+			r.explain(at, Unjudged) // Its verdict may still come.
+			continue
 		default:
 			r.explain(at, BadProof)
 			r.judge(at, said.Common, said.Proof, said.Evidence)

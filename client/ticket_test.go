@@ -14,7 +14,6 @@ import (
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/head/headtest"
 	"keelstone.example/treepollen/internal/machine/bubble"
-	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/shared/api"
 )
@@ -65,7 +64,7 @@ func TestUnprovenHeadStaysAndHasItsCause(t *testing.T) {
 		{ticketing(collected(api.Collected{State: api.Waiting})), client.Waiting, client.DefaultWait},
 		{ticketing(collected()), client.Waiting, client.DefaultWait},
 		{ticketing(http.NotFound), client.TicketLost, 2 * time.Second},
-		{ticketing(collected(api.Collected{State: api.Held})), client.Unjudged, 2 * time.Second},
+		{ticketing(collected(api.Collected{State: api.Held})), client.Unjudged, client.DefaultWait},
 		{ticketing(collected(api.Collected{State: api.Consistent, Common: cosigned(public, auditorA), Proof: proof})), client.NoQuorum, 2 * time.Second},
 		{ticketing(collected(api.Collected{State: api.Consistent, Common: stranger, Proof: proof})), client.UnknownKey, 2 * time.Second},
 		{ticketing(collected(api.Collected{State: api.Consistent, Common: vouched, Proof: proof[1:]})), client.BadProof, 2 * time.Second},
@@ -83,7 +82,6 @@ func TestUnprovenHeadStaysAndHasItsCause(t *testing.T) {
 }
 
 func TestAVictimFollowsAHeldTicketToItsVerdict(t *testing.T) {
-	var symptom error
 	bubble.Test(t, func(t *testing.T) {
 		start := time.Now()
 		net := network{"relay": ticketing(func(w http.ResponseWriter, r *http.Request) {
@@ -93,14 +91,22 @@ func TestAVictimFollowsAHeldTicketToItsVerdict(t *testing.T) {
 			}
 			collected(said)(w, r)
 		})}
-		switch outcomes, err := open(t, config(net.relays("relay"), ""), victim).Pollinate(t.Context()); {
-		case err == nil && outcomes[0].Cause == client.Unjudged:
-			symptom = errors.New("the round ends at held, though the ticket brings the conflict within the wait")
-		case !errors.Is(err, client.ErrConflict):
+		if outcomes, err := open(t, config(net.relays("relay"), ""), victim).Pollinate(t.Context()); !errors.Is(err, client.ErrConflict) {
 			t.Errorf("got %+v, %v", outcomes, err)
 		}
 	})
-	knownbug.Expect(t, "K931", symptom)
+}
+
+func TestAHeldHeadMakesNoLaterRoundLonger(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := open(t, config(network{"relay": ticketing(collected(api.Collected{State: api.Held}))}.relays("relay"), ""), victim)
+		for round := range 6 {
+			start := time.Now()
+			if must.Get(c.Pollinate(t.Context())); time.Since(start) < client.DefaultWait || time.Since(start) > 2*client.DefaultWait {
+				t.Errorf("round %d took %v", round, time.Since(start))
+			}
+		}
+	})
 }
 
 func TestTheWaitEndsWithTheContext(t *testing.T) {

@@ -99,6 +99,19 @@ func (q *Quorum) Met(h Head, note []byte) bool {
 	return false
 }
 
+// CanBeMetBy reports whether the quorum is met once all these cosigners, by name, have cosigned.
+func (q *Quorum) CanBeMetBy(cosigners map[string]ed25519.PublicKey) bool {
+	cosigned := make(map[*key]bool)
+	for name, public := range cosigners {
+		for _, k := range append([]*key{q.keys[name]}, q.nameless...) {
+			if k != nil && k.material == string(public) {
+				cosigned[k] = true
+			}
+		}
+	}
+	return q.rule.isMetBy(cosigned)
+}
+
 // member returns the key that a signature line names, or nil.
 func (q *Quorum) member(line []byte) (*key, []byte) {
 	name, encoded, ok := cutSignatureLine(line)

@@ -5,7 +5,8 @@ import { isJoint, signedBy } from "./keepers.js";
 
 const SIGNATURE = "# treepollen directory signature: ", HANDOVER = "# treepollen keeper hand-over: ";
 const SHARDS = "\n[shards]\n", SIGNED_AT = "# Signed at ";
-const MAX_HANDOVERS = 16;
+const DELTA = "# treepollen directory changes\n", WORTH_DELTA = 8 << 10;
+const MAX_HANDOVERS = 16, MAX_SIZE = 2 << 20;
 
 // A group's signature covers the shards through their hash.
 async function covered(body, signature) {
@@ -36,6 +37,21 @@ export function supersedes(next, old) {
 }
 
 export const queryForNewer = ({ serial, signedAt }) => `?after=${serial}` + (signedAt ? `&signed=${encodeURIComponent(signedAt)}` : "");
+
+export const queryForDelta = (old) => queryForNewer(old) + (old.signed.length >= WORTH_DELTA ? "&changes=1" : "");
+export const isDelta = (answer) => answer.startsWith(DELTA);
+
+/** Gives the edition that a node's changes make of the old one, or throws. Nothing of it is verified. */
+export function applyDelta(old, answer) {
+  const lines = old.signed.split("\n").filter(Boolean);
+  let signed = "";
+  for (const line of answer.slice(DELTA.length).split("\n").filter(Boolean)) {
+    const [, start, count] = /^=(\d{1,9}) (\d{1,9})$/.exec(line)?.map(Number) ?? [];
+    if (signed.length > MAX_SIZE || (line[0] !== "+" && !(count > 0 && start + count <= lines.length))) throw new Error("the changes do not fit the directory");
+    signed += (line[0] === "+" ? line.slice(1) : lines.slice(start, start + count).join("\n")) + "\n";
+  }
+  return signed;
+}
 
 /** Verifies a directory that `keeper`, or a key that it handed over to, has signed; or throws. The result's `signed` has nothing that a carrier added. */
 export async function openDirectory(signed, keeper) {

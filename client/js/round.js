@@ -6,10 +6,19 @@ import { consistent, cosigned, inSeries, parseJSON, verifyEvidence } from "./ver
 // timeouts. Their size is fixed: one that followed the link or the relay could mark the client.
 const PORTION_HEADS = 8, PORTION_BYTES = 4 << 10;
 const MAX_BODY = 1 << 20, FIRST_COLLECT_MS = 2000, FIRST_WAIT_MS = 40_000, LONGEST_WAIT_MS = 480_000;
+// So many relays are asked about another's word. In an outage of the auditors every client asks them all.
+const SECOND_OPINIONS = 2;
+const NO_NEWS = "no relay gave the news of forks";
 
 export const orNull = (promise) => promise.catch(() => null);
 export const rotated = (list, by) => [...list.slice(by), ...list.slice(0, by)];
-export const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
+
+// sleep ends early, and without an error, at the signal.
+export const sleep = (ms, signal) => new Promise((resolve) => {
+  const end = () => (clearTimeout(timer), signal?.removeEventListener("abort", end), resolve());
+  const timer = setTimeout(end, signal?.aborted ? 0 : ms);
+  signal?.addEventListener("abort", end);
+});
 
 // Evidence is stored with the keys that verified it, so that no later directory can take it back.
 export function keysOf(logs, origin) {
@@ -27,10 +36,15 @@ export class Round {
   #known; // the verified evidence of earlier rounds
   #forked = new Map();
   #listless = new Set(); // the relays whose answers lack the pollen, and so that list: a proxy may have dropped the query
+  #dated; // the first answer whose news is fresh, and its relay
+  #stale; // the first whose news is not
+  #withheld = []; // the reports that relays have passed on, each with its relay
   #network;
   #request;
+  #signal;
 
-  constructor(network, request, known = []) {
+  constructor(network, request, known = [], signal = undefined) {
+    this.#signal = signal;
     this.#known = known;
     this.#network = network;
     this.#request = request;
@@ -73,6 +87,7 @@ export class Round {
     const answer = await this.#ask(relay, "/v1/pollinate?pollen=1&brief=1", outcomes.map(({ head }) => inSeries(head)).join("\n"));
     if (!oneEach(answer.heads, outcomes)) return false;
     this.#forked.set(relay, listOf(answer.forked));
+    if (answer.pollen || answer.forked || answer.partial) this.#noteNews(relay, answer);
     // A busy relay leaves the pollen out too, and is spared a further request.
     if (!answer.pollen && !answer.forked && !answer.heads.some(({ status }) => status === "retry")) this.#listless.add(relay);
     const ticket = typeof answer.ticket === "string" && answer.ticket, open = new Map();
@@ -87,6 +102,19 @@ export class Round {
     }
     if (ticket) this.#tickets.push({ relay, ticket, outcomes, open, answered });
     return true;
+  }
+
+  #noteNews(relay, news) {
+    if (news.partial) this.#stale ??= { relay, asOf: news.as_of };
+    else this.#dated ??= { relay, edition: news.edition };
+    this.#withheld.push(...listOf(news.withheld).map((report) => ({ ...report, relay })));
+  }
+
+  // The relay to ask for the directory, or null if fresh news has shown that there is no newer one.
+  whereToRefresh(relays) {
+    const { relay = relays[0], edition } = this.#dated ?? {}, { serial, signedAt = "" } = this.#network;
+    const isKnown = edition?.serial < serial || (edition?.serial === Number(serial) && (edition.signed_at ?? "") === signedAt);
+    return isKnown ? null : relay;
   }
 
   async #judge(outcome, said) {
@@ -135,15 +163,21 @@ export class Round {
   }
 
   // Only a ticket can prove an old head, so a fixed wait would never do where crowds are slower than that.
-  patience() {
+  #patience() {
     const rounds = this.#tickets.flatMap((ticket) => this.#awaited(ticket)).reduce((most, { rounds }) => Math.max(most, rounds), 2);
     return Math.min(FIRST_WAIT_MS * 2 ** (rounds - 2), LONGEST_WAIT_MS);
   }
 
-  async followTickets(wait, matters = () => !this.#hasFirstAlarm()) {
+  // The longer waits are for slow crowds, and a head that auditors hold has had its crowd.
+  awaitVerdicts(wait) {
+    const heldUntil = Date.now() + (wait ?? FIRST_WAIT_MS);
+    return this.#followTickets(wait ?? this.#patience(), ({ cause }) => !this.#hasFirstAlarm() && (cause !== "unjudged" || Date.now() < heldUntil));
+  }
+
+  async #followTickets(wait, matters) {
     const end = Date.now() + wait, waiting = () => this.#tickets.filter((ticket) => this.#awaited(ticket).some(matters));
-    for (let gap = FIRST_COLLECT_MS; waiting().length > 0 && Date.now() < end; gap *= 1.5) {
-      await sleep(Math.min(gap, end - Date.now()));
+    for (let gap = FIRST_COLLECT_MS; waiting().length > 0 && Date.now() < end && !this.#signal?.aborted; gap *= 1.5) {
+      await sleep(Math.min(gap, end - Date.now()), this.#signal);
       for (const ticket of waiting()) await this.#collect(ticket); // At once, they would share a slow link, and all time out.
     }
   }
@@ -151,7 +185,7 @@ export class Round {
   // Only a ticket can clear a bystander's old head, so a short wait must not condemn it.
   followSuspects(waited, forks, cleared = []) {
     const isSuspect = ({ head, cause }) => cause !== "conflicts" && !cleared.includes(treeName(head)) && forks.some((fork) => isSideOf(fork, head));
-    return this.followTickets(FIRST_WAIT_MS - waited, isSuspect);
+    return this.#followTickets(FIRST_WAIT_MS - waited, isSuspect);
   }
 
   // What is skipped follows from the relay's own words, and so tells it nothing.
@@ -159,32 +193,64 @@ export class Round {
     const skip = answered.flatMap((yes, i) => (yes ? [i] : [])).join(",");
     const answer = await this.#ask(relay, "/v1/collect" + (skip && `?skip=${skip}`), ticket);
     if (answer.status !== 404 && !oneEach(answer.heads, outcomes)) return;
-    for (const [i, said] of listOf(answer.heads).entries()) answered[i] ||= said?.state !== "waiting";
+    for (const [i, said] of listOf(answer.heads).entries()) answered[i] ||= !["waiting", "held"].includes(said?.state);
     for (const [i, outcome] of open) {
       const said = answer.status === 404 ? null : answer.heads[i];
       if (said?.state === "waiting") continue;
-      if (!outcome.coveredBy) outcome.cause = !said ? "ticket-lost" : said.state === "held" ? "unjudged" : "bad-proof";
+      const isHeld = said ? said.state === "held" : outcome.cause === "unjudged";
+      if (!outcome.coveredBy) outcome.cause = isHeld ? "unjudged" : said ? "bad-proof" : "ticket-lost";
+      if (said && isHeld) continue; // Its verdict may still come.
       if (said) await this.#judge(outcome, said);
       open.delete(i);
     }
   }
 
+  async #fetchList(relay) {
+    const page = await this.#ask(relay, "/v1/forks?brief=1");
+    for (const piece of listOf(page.forks)) {
+      const evidence = await orNull(verifyEvidence(this.#network.logs, piece));
+      if (evidence) this.#keep(evidence);
+    }
+    return page.status === 200 && page.isJSON && !page.partial ? page : null;
+  }
+
   // Whether it asks does not depend on which logs the client uses, or on its own conflicts.
-  // It gives false if no relay gave its list, and the round has heard from none, or of a fork in one of the used logs.
+  // It gives the problem if no relay gave its list, and the round has heard from none, only old news, or of a fork in one of the used logs.
   async fetchNews(relays, used) {
     const isNews = (origin) => !this.#known.some((fork) => fork.origin === origin && !fork.own);
     const first = relays.findIndex((relay) => this.outcomes.length === 0 || this.#listless.has(relay) || this.#forked.get(relay)?.some(isNews));
-    if (first < 0) return true;
-    for (const relay of rotated(relays, first)) {
-      const page = await this.#ask(relay, "/v1/forks?brief=1");
-      for (const piece of listOf(page.forks)) {
-        const evidence = await orNull(verifyEvidence(this.#network.logs, piece));
-        if (evidence) this.#keep(evidence);
-      }
-      if (page.status === 200 && page.isJSON && !page.partial) return true;
+    const stale = !this.#dated && this.#stale;
+    if (first < 0 && !stale) return undefined;
+    for (const relay of first < 0 ? secondOpinions(relays, stale.relay) : rotated(relays, first)) {
+      const page = await this.#fetchList(relay);
+      if (page) return this.#noteNews(relay, page);
     }
+    if (stale) return `${NO_NEWS}: ${stale.relay} may be cut off, so this round is no all-clear`;
     const isDoubt = (origin) => used.includes(origin) && ![...this.#known, ...this.#forks].some((fork) => fork.origin === origin);
-    return this.outcomes.length > 0 && ![...this.#forked.values()].flat().some(isDoubt);
+    return this.outcomes.length === 0 || [...this.#forked.values()].flat().some(isDoubt) ? NO_NEWS : undefined;
+  }
+
+  #reportsOn({ head, coveredBy }) {
+    return this.#withheld.filter(({ origin }) => !coveredBy && origin === head.origin);
+  }
+
+  // A report cannot be verified, so one that concerns an unproven head is dropped if the next relay does not have it.
+  async checkWithheld(relays) {
+    const [report] = this.outcomes.flatMap((outcome) => this.#reportsOn(outcome));
+    for (const relay of report ? secondOpinions(relays, report.relay).filter((relay) => relay !== report.relay) : []) {
+      const page = await this.#fetchList(relay);
+      if (!page) continue;
+      this.#withheld = this.#withheld.filter(({ origin }) => listOf(page.withheld).some((other) => other?.origin === origin));
+      return;
+    }
+  }
+
+  // A report names only a few heads, so it also counts for each of that log that auditors cannot judge.
+  markWithheld() {
+    for (const outcome of this.outcomes.filter(({ cause }) => cause !== "conflicts")) {
+      const concerns = ({ sizes }) => outcome.cause === "unjudged" || listOf(sizes).includes(Number(outcome.head.size));
+      if (this.#reportsOn(outcome).some(concerns)) outcome.cause = "withheld";
+    }
   }
 
   #proven() {
@@ -212,5 +278,7 @@ export class Round {
 export const textOf = (checkpoint = "") => checkpoint.slice(0, checkpoint.lastIndexOf("\n\n"));
 const treeOf = (checkpoint) => textOf(checkpoint).split("\n", 3).join("\n");
 export const saysTheSame = (a, b) => a.origin === b.origin && textOf(a.own) === textOf(b.own);
+// Among few relays the last is the doubted one itself, whose trouble may be over.
+const secondOpinions = (relays, doubted) => rotated(relays, relays.indexOf(doubted) + 1).slice(0, SECOND_OPINIONS);
 const listOf = (value) => (Array.isArray(value) ? value : []);
 const oneEach = (results, heads) => listOf(results).length === heads.length && results.every((result) => result && typeof result === "object");

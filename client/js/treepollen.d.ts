@@ -33,16 +33,18 @@ export interface Outcome {
   status: "durable" | "refused" | "retry";
   /** Set once the head is proven and let go. */
   coveredBy?: Head;
-  /** Why the head is kept. */
-  cause?: "not-taken" | "waiting" | "no-proof" | "no-quorum" | "bad-proof" | "unknown-key" | "ticket-lost" | "unjudged" | "conflicts";
+  /** Why the head is kept. A round with any such head is no all-clear. */
+  cause?: "not-taken" | "waiting" | "no-proof" | "no-quorum" | "bad-proof" | "unknown-key" | "ticket-lost" | "unjudged" | "withheld" | "conflicts";
   overBudget: boolean;
 }
 
 export interface Options {
   /** The public key that signs the network's directory. */
   keeper: string;
-  /** The URL of any node. */
-  directory: string;
+  /** The URL of any node. Without it, begin with `useDirectory`. */
+  directory?: string;
+  /** Entries to use in place of the directory's, so that the keeper cannot choose their keys. */
+  logs?: LogEntry[];
   /** Such as localStorage. By default, memory. */
   storage?: {
     getItem(key: string): string | null | Promise<string | null>;
@@ -54,6 +56,8 @@ export interface Options {
   wait?: number;
   /** Milliseconds for one request, or each part of a long answer. */
   timeout?: number;
+  /** Whether a round that leaves any head unproven throws a RoundError. */
+  requireProof?: boolean;
 }
 
 export class Client {
@@ -62,10 +66,12 @@ export class Client {
   add(checkpoint: string): Promise<Head>;
   /** Is add for each head in the text of a file. */
   addFile(text: string): Promise<Head[]>;
-  /** Runs one round. */
-  pollinate(): Promise<Outcome[]>;
-  /** Looks for a newer directory, as each round does. */
+  /** Runs one round. A signal ends it at once, with what it has by then. */
+  pollinate(options?: { signal?: AbortSignal }): Promise<Outcome[]>;
+  /** Looks for a newer directory. A round does so when a relay names one. */
   refresh(relays?: string[]): Promise<true>;
+  /** Switches to a signed directory, such as a copy that came with the program, if it is newer. */
+  useDirectory(signed: string): Promise<void>;
 }
 
 export class ForkError extends Error {
@@ -93,6 +99,8 @@ export class RoundError extends Error {
   outcomes: Outcome[];
   /** The checkpoints that no listed key verifies. They stay stored. */
   setAside: string[];
+  /** The checkpoints whose logs are reported for withholding their proofs. Do not rely on them. */
+  withheld: string[];
 }
 
 /** An entry of a logs file. */

@@ -1,7 +1,7 @@
 // A client of a treepollen network, for browsers and Node. It follows the rules
 // of the Go package: see docs/client.md.
 
-import { keeperKey, openDirectory, queryForNewer, supersedes } from "./directory.js";
+import { applyDelta, isDelta, keeperKey, openDirectory, queryForDelta, queryForNewer, supersedes } from "./directory.js";
 import { openFile } from "./files.js";
 import { viewOf } from "./networks.js";
 import { Round, isSideOf, keysOf, orNull, rotated, saysTheSame, sleep, textOf, treeName } from "./round.js";
@@ -71,15 +71,21 @@ async function keepKeys(forks, logs) {
 }
 
 // News of a fork does not say which side is the public one, so this comes after the wait for proofs.
-async function accuseUnproven(state, logs, outcomes) {
+// A round that was cut short accuses nobody, and adds to its problems instead.
+async function accuseUnproven(state, logs, outcomes, problemsIfCut) {
   const isHeld = (head) => state.heads.some(({ checkpoint }) => hasTree(checkpoint, head));
   for (const stored of [...state.forks]) {
     const [fork] = await verifiedForks(logs, [stored]);
     for (const { head } of outcomes.filter(({ head }) => fork && isSideOf(fork, head))) {
-      if (isHeld(head) && !state.public.includes(treeName(head))) merge(state, { heads: [], forks: [{ ...stored, own: head.checkpoint }] });
+      if (!isHeld(head) || state.public.includes(treeName(head))) continue;
+      if (problemsIfCut) problemsIfCut.push(`a head of ${head.origin} is a side of a fork, and the round ended before its verdict`);
+      else merge(state, { heads: [], forks: [{ ...stored, own: head.checkpoint }] });
     }
   }
 }
+
+const rulesOf = ({ logs, quorum, auditors }) =>
+  JSON.stringify([logs.map(({ origin, key, keys, api }) => [origin, key, keys, api]), quorum, auditors.map(({ name, key }) => [name, key])]);
 
 const startingPast = (last, urls) => rotated(urls, Math.max(0, urls.findIndex((url) => url !== last)));
 
@@ -107,13 +113,14 @@ export class DistrustedError extends Error {
   }
 }
 
-/** Thrown by a round that left something undone. `setAside` has the checkpoints that no listed key verifies. */
+/** Thrown by a round that left something undone. `setAside` has the checkpoints that no listed key verifies, and `withheld` those whose proofs their logs withhold. */
 export class RoundError extends Error {
   name = "RoundError";
 
   constructor(problems, outcomes, setAside) {
     super(problems.join("; "));
-    Object.assign(this, { outcomes, setAside });
+    const withheld = outcomes.filter(({ cause }) => cause === "withheld").map(({ head }) => head.checkpoint);
+    Object.assign(this, { outcomes, setAside, withheld });
   }
 }
 
@@ -127,15 +134,17 @@ export class Client {
 
   /**
    * @param keeper    the public key that signs the network's directory
-   * @param directory the URL of any node
+   * @param directory the URL of any node; without it, begin with useDirectory
+   * @param logs      entries to use in place of the directory's, so that the keeper cannot choose their keys
    * @param storage   with getItem and setItem, as localStorage has; by default, memory
    * @param relays    URLs to use in place of the directory's
    * @param wait      milliseconds to wait for the auditors' verdicts; by default 40 s, and longer while a head stays unproven
    * @param timeout   milliseconds for one request, or each part of a long request or answer
+   * @param requireProof whether a round that leaves any head unproven throws
    */
-  constructor({ keeper, directory, storage, relays, wait, timeout = 5000 }) {
-    if (!keeper || !directory) throw new Error("a client needs the keeper's key and a node's URL");
-    this.#options = { keeper: keeperKey(keeper), directory, relays, wait, timeout };
+  constructor({ keeper, directory, logs, storage, relays, wait, timeout = 5000, requireProof }) {
+    if (!keeper) throw new Error("a client needs the keeper's key");
+    this.#options = { keeper: keeperKey(keeper), directory, logs, relays, wait, timeout, requireProof };
     this.#store = new Store(storage, MAX_TIMEOUTS * timeout);
   }
 
@@ -161,9 +170,10 @@ export class Client {
   async #open(openWith) {
     const network = await this.#network();
     const open = async () => openWith((await this.#network()).logs);
-    return openWith(network.logs).catch(async () => {
+    return openWith(network.logs).catch(async (error) => {
+      if (this.#options.logs) throw error;
       // A newer directory may have its log or key, and any one node's may be old.
-      await orNull(this.#refresh(this.#relays(network, { rounds: 0 }), () => {}, () => orNull(open())));
+      await orNull(this.#refresh(this.#relays(network, { rounds: 0 }), { enough: () => orNull(open()) }));
       return open();
     });
   }
@@ -187,38 +197,36 @@ export class Client {
     return head;
   }
 
-  /** Runs one round, and gives {head, rounds, status, coveredBy, cause, overBudget} for each head. */
-  async pollinate() {
+  /** Runs one round, and gives {head, rounds, status, coveredBy, cause, overBudget} for each head. A signal ends it at once, with what it has by then. */
+  async pollinate({ signal } = {}) {
     // A storage that fails must not keep the heads from relays, or hide a fork.
     let unsaved;
     const update = (change) => this.#update(change, (error) => (unsaved = error));
-    const before = await this.#network();
-    const last = await update((state) => ({ rounds: state.rounds++, first: state.first }));
-    const tried = this.#relays(before, last);
-    const problems = [];
-    await this.#refresh(tried, () => {}).catch(({ message }) => problems.push(message));
-    const network = await this.#network();
-    const relays = network.serial === before.serial ? tried : this.#relays(network, last);
-
-    const began = await update((state) => (state.heads.forEach((held) => held.rounds++), Object.assign(state, { first: relays[0] })));
-    const round = new Round(network, (...request) => this.#request(...request), await verifiedForks(network.logs, began.forks));
+    let network = await this.#network(signal), last, relays;
+    const began = await update((state) => {
+      last = { rounds: state.rounds++, first: state.first };
+      relays = this.#relays(network, last);
+      state.heads.forEach((held) => held.rounds++);
+      return Object.assign(state, { first: relays[0] });
+    });
+    let { round, unlisted, problems, allTaken } = await this.#visit(network, relays, began, Boolean(unsaved), signal);
+    const first = round.whereToRefresh(relays), known = await this.#storedDirectory();
+    const refreshed = first === null || (await this.#refresh(rotated(relays, relays.indexOf(first)), { signal }).catch((error) => error));
+    // Relays that have left the network may still run, and serve their last directory.
+    if (!allTaken && refreshed === true) await orNull(this.#refresh([], { signal }));
+    const newest = await this.#storedDirectory();
+    // Nothing is applied yet. Most editions only change relays, and must not double the network's load.
+    if (newest && newest.signed !== known?.signed && !signal?.aborted && (problems.length > 0 || rulesOf(newest) !== rulesOf(known ?? newest))) {
+      [network, relays] = [{ ...newest, logs: new Logs(newest.logs) }, this.#relays(newest, last)];
+      await update((state) => (state.first = relays[0]));
+      ({ round, unlisted, problems } = await this.#visit(network, relays, began, Boolean(unsaved), signal));
+    }
+    if (refreshed !== true) problems.unshift(refreshed.message);
     const apply = (state) => {
       if (state.rounds < began.rounds) merge(state, began); // The storage was cleared meanwhile.
       round.apply(state);
       return state;
     };
-    const unlisted = [];
-    for (const held of began.heads) {
-      const head = await orNull(network.logs.openHeld(held.checkpoint));
-      if (head) round.outcomes.push({ head, rounds: held.rounds, status: "retry", cause: "not-taken", overBudget: false });
-      else if (!held.foreignTo?.includes(this.#options.keeper)) unlisted.push(held.checkpoint); // It waits for its key.
-    }
-    if (!(await round.handIn(relays, Boolean(unsaved), MAX_TIMEOUTS * this.#options.timeout))) {
-      // Relays that have left the network may still run, and serve their last directory.
-      if (problems.length === 0) await orNull(this.#refresh([], () => {}));
-      problems.push("no relay took some of the heads");
-    }
-    if (!(await round.fetchNews(relays, began.logs))) problems.push("no relay gave the news of forks");
     const saved = await update((state) => {
       // If the round is cut short and the log is then distrusted, only the storage knows of the fork.
       const known = state.forks.map(({ origin }) => origin);
@@ -228,16 +236,22 @@ export class Client {
       return state;
     });
     const waitBegan = Date.now();
-    await round.followTickets(this.#options.wait ?? round.patience());
+    await round.awaitVerdicts(this.#options.wait);
     await round.followSuspects(Date.now() - waitBegan, await verifiedForks(network.logs, saved.forks), saved.public);
     const state = await update(async (state) => {
       const sides = round.publicSides(await verifiedForks(network.logs, apply(state).forks));
       state.public = union(state.public, sides);
-      await accuseUnproven(state, network.logs, round.outcomes);
+      await accuseUnproven(state, network.logs, round.outcomes, signal?.aborted && problems);
       const { logs = [] } = (await this.#directory(state)) ?? {};
       state.untold = state.untold?.filter((origin) => !logs.some((log) => log.origin === origin && !log.distrusted));
       return state;
     });
+
+    round.markWithheld();
+    for (const { head, coveredBy, cause } of round.outcomes) {
+      if (cause === "withheld") problems.push(`the log is reported for withholding the proof of your head, so do not rely on it: ${head.origin} at size ${head.size}`);
+      else if (!coveredBy && this.#options.requireProof) problems.push(`a head is unproven: ${head.origin} at size ${head.size}`);
+    }
 
     // Nothing that a program does can prove such a head, so it is told once.
     const setAside = unlisted.filter((aside) => state.heads.some(({ checkpoint, told }) => checkpoint === aside && !told));
@@ -249,6 +263,21 @@ export class Client {
     if (setAside.length > 0) await update(({ heads }) => heads.filter((held) => setAside.includes(held.checkpoint)).forEach((held) => (held.told = true)));
     if (undone.length > 0) throw undone[0];
     return round.outcomes;
+  }
+
+  // visit hands the heads in and gets the news, under one edition of the directory.
+  async #visit(network, relays, state, toAll, signal) {
+    const request = (node, path, body) => this.#request(node, path, body, signal);
+    const round = new Round(network, request, await verifiedForks(network.logs, state.forks), signal), unlisted = [];
+    for (const held of state.heads) {
+      const head = await orNull(network.logs.openHeld(held.checkpoint));
+      if (head) round.outcomes.push({ head, rounds: held.rounds, status: "retry", cause: "not-taken", overBudget: false });
+      else if (!held.foreignTo?.includes(this.#options.keeper)) unlisted.push(held.checkpoint); // It waits for its key.
+    }
+    const allTaken = await round.handIn(relays, toAll, MAX_TIMEOUTS * this.#options.timeout);
+    const problems = [!allTaken && "no relay took some of the heads", await round.fetchNews(relays, state.logs)].filter(Boolean);
+    await round.checkWithheld(relays);
+    return { round, unlisted, problems, allTaken };
   }
 
   async #raiseAlarms(state, logs, outcomes, unsaved, undone) {
@@ -271,28 +300,46 @@ export class Client {
     if (unverified) throw new Error(`the state has evidence against ${unverified.origin} that no known key verifies now`);
   }
 
-  /** Looks for a newer directory, as each round does, and gives true or throws. */
+  /** Looks for a newer directory, and gives true or throws. A round does so when a relay names one. */
   refresh(relays = []) {
-    return this.#refresh(relays);
+    return this.#refresh(relays, { onUnsaved: (error) => Promise.reject(error) });
   }
 
-  async #refresh(relays, onUnsaved, enough = () => true) {
+  /** Switches to a signed directory, such as a copy that came with the program. One that is not newer than the client's changes nothing. */
+  async useDirectory(signed) {
+    const { keeper } = this.#options;
+    await this.#update(async (state) => {
+      // An edition from before a hand-over is old, not forged.
+      const [given, old] = [await orNull(openDirectory(signed, keeper)), await this.#directory(state)];
+      if (!(given?.serial < old?.serial)) await this.#useDirectory(state, signed);
+    });
+  }
+
+  async #refresh(relays, { signal, onUnsaved = () => {}, enough = () => true }) {
     const failures = [];
     for (const [i, node] of [...relays, this.#options.directory].entries()) {
       // Any log can show a head that never opens. That must not send all its clients to one server.
       if (i === relays.length && failures.length < i) return true;
       try {
-        // No lock is held while a node takes its time.
-        const old = await this.#storedDirectory();
-        const { status, text } = await this.#request(node, "/v1/directory" + (old ? queryForNewer(old) : ""));
-        if (status !== 200 && !(status === 204 && old)) throw new Error(`HTTP ${status}`);
-        await this.#update((state) => this.#useDirectory(state, status === 204 ? old.signed : text), onUnsaved);
+        if (!node) throw new Error("no node's URL is given");
+        await this.#fetchDirectory(node, signal, onUnsaved);
         if (i === relays.length || (await enough())) return true;
       } catch (error) {
-        failures.push(`${node}: ${error.message}`);
+        failures.push(node ? `${node}: ${error.message}` : error.message);
       }
     }
     throw new Error(`fetching the directory: ${failures.join("; ")}`);
+  }
+
+  // No lock is held while a node takes its time.
+  async #fetchDirectory(node, signal, onUnsaved, query = queryForDelta) {
+    const old = await this.#storedDirectory();
+    const { status, text } = await this.#request(node, "/v1/directory" + (old ? query(old) : ""), undefined, signal);
+    if (status !== 200 && !(status === 204 && old)) throw new Error(`HTTP ${status}`);
+    const use = (signed) => this.#update((state) => this.#useDirectory(state, signed()), onUnsaved);
+    if (!old || query !== queryForDelta || !isDelta(text)) return use(() => (status === 204 ? old.signed : text));
+    // Two editions can have one name.
+    return use(() => applyDelta(old, text)).catch(() => this.#fetchDirectory(node, signal, onUnsaved, queryForNewer));
   }
 
   async #useDirectory(state, signed) {
@@ -301,7 +348,7 @@ export class Client {
     if (signed === old?.signed) return;
     // What is left of a damaged directory still keeps a former keeper and an older edition out.
     const known = old ?? (state.directory?.pinned === pinned ? state.directory : null);
-    const next = await openDirectory(signed, known?.keeper ?? pinned);
+    const next = await this.#openDirectory(signed, known?.keeper ?? pinned);
     if (!old && next.serial < known?.serial) throw new Error("an older edition");
     if (old && !supersedes(next, old)) return;
     const before = new Logs(old?.logs ?? []);
@@ -319,6 +366,11 @@ export class Client {
     state.directory = { pinned, keeper: next.keeper, serial: Number(next.serial), signed: next.signed };
   }
 
+  async #openDirectory(signed, keeper) {
+    const directory = await openDirectory(signed, keeper);
+    return { ...directory, logs: this.#options.logs ?? directory.logs };
+  }
+
   #storedDirectory() {
     return this.#update((state) => this.#directory(state), () => {});
   }
@@ -329,14 +381,14 @@ export class Client {
     const { signed } = stored;
     const under = (keeper) => {
       const last = this.#verified;
-      if (!last || last.signed !== signed || last.keeper !== keeper) this.#verified = { signed, keeper, directory: orNull(openDirectory(signed, keeper)) };
+      if (!last || last.signed !== signed || last.keeper !== keeper) this.#verified = { signed, keeper, directory: orNull(this.#openDirectory(signed, keeper)) };
       return this.#verified.directory;
     };
     return (stored.pinned === this.#options.keeper && (await under(stored.keeper))) || under(this.#options.keeper);
   }
 
-  async #network() {
-    const directory = (await this.#storedDirectory()) ?? (await this.#refresh([], () => {}).then(() => this.#storedDirectory()));
+  async #network(signal) {
+    const directory = (await this.#storedDirectory()) ?? (await this.#refresh([], { signal }).then(() => this.#storedDirectory()));
     return { ...directory, logs: new Logs(directory.logs) };
   }
 
@@ -380,17 +432,20 @@ export class Client {
     if (/^\d+$/.test(seconds)) this.#rests.set(relay, performance.now() + Math.min(Number(seconds), LONGEST_REST) * (1000 + 500 * Math.random()));
   }
 
-  async #awaitRest(relay) {
+  async #awaitRest(relay, signal) {
     const left = (this.#rests.get(relay) ?? 0) - performance.now();
     if (left > this.#options.timeout) throw new Error("the relay is busy");
-    if (left > 0) await sleep(left);
+    if (left > 0) await sleep(left, signal);
   }
 
-  async #request(node, path, body) {
+  async #request(node, path, body, signal) {
     const isHandIn = path.startsWith("/v1/pollinate");
-    if (isHandIn) await this.#awaitRest(node);
+    if (isHandIn) await this.#awaitRest(node, signal);
+    signal?.throwIfAborted();
     const { timeout } = this.#options, abort = new AbortController(), end = performance.now() + MAX_TIMEOUTS * timeout;
     const giveUp = () => abort.abort(new DOMException("the node took too long", "TimeoutError"));
+    const cutShort = () => abort.abort(signal.reason);
+    signal?.addEventListener("abort", cutShort);
     const sending = timeout * Math.min(Math.floor((body?.length ?? 0) / PROGRESS), MAX_SEND_TIMEOUTS);
     let stall = setTimeout(giveUp, sending + timeout);
     const startAnew = () => {
@@ -416,6 +471,7 @@ export class Client {
       return { status: response.status, text };
     } finally {
       clearTimeout(stall);
+      signal?.removeEventListener("abort", cutShort);
     }
   }
 }

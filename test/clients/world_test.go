@@ -33,13 +33,16 @@ type world struct {
 }
 
 func newWorld(t *testing.T) *world {
-	w := &world{t: t, dir: t.TempDir()}
-	w.log = simlog.New(simlog.Config{Origin: "example.com/log", Size: 1_000_000_100, Rate: 50, Interval: time.Hour})
+	return worldOf(t, simlog.Config{Origin: "example.com/log", Size: 1_000_000_100, Rate: 50, Interval: time.Hour}, 0)
+}
+
+func worldOf(t *testing.T, log simlog.Config, withholding time.Duration) *world {
+	w := &world{t: t, dir: t.TempDir(), log: simlog.New(log)}
 	server := httptest.NewServer(w.log)
 	t.Cleanup(server.Close)
 	w.Network = harness.Start(t, localnet.Config{
 		Dir: w.dir, Relays: 4, Auditors: 3, Logs: []head.LogConfig{{Origin: w.log.Origin(), Key: w.log.Key(), URL: server.URL}},
-		Timing: directory.Timing{Tick: 250 * time.Millisecond, Poll: 500 * time.Millisecond},
+		Timing: directory.Timing{Tick: 250 * time.Millisecond, Poll: 500 * time.Millisecond, Withholding: withholding},
 	})
 	w.keeper = directory.FormatKey(w.Directory.Keeper())
 	for _, relay := range w.Relays {

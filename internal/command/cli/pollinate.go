@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"cmp"
+	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -22,6 +24,7 @@ const worryingRounds = 5
 const (
 	exitConflict = 3
 	exitForked   = 4
+	exitUnproven = 5
 )
 
 type pollinateFlags struct {
@@ -29,7 +32,7 @@ type pollinateFlags struct {
 	directory, logs, policy string
 	auditors                []string
 	quorum                  int
-	noFetch                 bool
+	noFetch, requireProof   bool
 
 	silent []string // the logs of --logs that cannot be fetched, since they did not tell their API
 }
@@ -48,14 +51,15 @@ A file may be a checkpoint, a tlog-proof, a Sigsum proof, a Sigstore bundle, a R
 entry, a CT head in JSON, a monitor's state, or a file of the go command's checksum
 cache. Only its heads are sent, never an entry's index or inclusion proof.
 
-Logs, relays and auditors come from the signed directory, which every run refreshes.
+Logs, relays and auditors come from the signed directory, which a run renews when a relay has another.
 --logs, --relay and --auditor or --policy replace parts of it, or all.
 
 Exit status:
-  0  every log answered, and every head was acknowledged or proven
-  1  any other trouble
+  0  every log answered, and every head was acknowledged or proven; the last line says which
+  1  any other trouble, such as a log that withholds your head's proof, or relays that are cut off
   3  one of your heads conflicts with another that its log signed
   4  a log that you use has forked: one of which you ever gave a head in a file
+  5  with --require-proof, a head is unproven and nothing else is wrong
 With 3 and 4, the verified evidence is saved beside the state file.`,
 		Example: `  treepollen pollinate --state heads.json --keeper "$KEEPER" --directory https://relay.example
   treepollen pollinate --state heads.json --logs logs.toml --relay https://relay.example \
@@ -72,6 +76,7 @@ With 3 and 4, the verified evidence is saved beside the state file.`,
 	flags.IntVar(&f.quorum, "quorum", 0, "how many auditors must vouch for a head")
 	flags.StringVar(&f.policy, "policy", "", "a tlog-policy `file` whose quorum must vouch for a head, in place of --auditor and --quorum")
 	flags.BoolVar(&f.noFetch, "no-fetch", false, "ask no log for its head")
+	flags.BoolVar(&f.requireProof, "require-proof", false, "exit 5 if a head stays unproven, even one that is only young")
 	flags.DurationVar(&f.config.Relays.Timeout, "timeout", client.DefaultTimeout, "how long to wait for each relay")
 	flags.DurationVar(&f.config.Wait, "wait", client.DefaultWait, "how long to wait for the auditors' verdicts; 0 waits only for a head that is a side of evidence, and the default grows while a head stays unproven")
 	requireFlags(cmd, "state")
@@ -99,10 +104,25 @@ func (f *pollinateFlags) run(cmd *cobra.Command, paths []string) error {
 	problems = append(problems, f.addHeads(cmd, c, paths)...)
 	outcomes, err := c.Pollinate(cmd.Context())
 	printOutcomes(cmd.OutOrStdout(), cmd.ErrOrStderr(), outcomes)
+	if err := c.CheckAuditors(); err != nil {
+		problems = append(problems, fmt.Errorf("%s is refused: %w", cmp.Or(f.policy, "--auditor"), err))
+	}
 	if n := c.SetAside(); n > 0 {
 		fmt.Fprintf(cmd.ErrOrStderr(), "warning: %d heads in the state file verify under no known key; they stay there\n", n)
 	}
-	return f.conclude(cmd, c, errors.Join(err, errors.Join(problems...)))
+	err = f.conclude(cmd, c, errors.Join(err, errors.Join(problems...)))
+	unproven := len(slices.DeleteFunc(slices.Clone(outcomes), func(o client.Outcome) bool { return !o.CoveredBy.IsZero() }))
+	switch {
+	case err != nil:
+		return err
+	case unproven == 0:
+		fmt.Fprintln(cmd.OutOrStdout(), "No head is left unproven.")
+	case f.requireProof:
+		return exitError{fmt.Errorf("no all-clear: %d of %d heads are unproven", unproven, len(outcomes)), exitUnproven}
+	default:
+		fmt.Fprintf(cmd.OutOrStdout(), "No all-clear yet: %d of %d heads are unproven, and stay for the next run.\n", unproven, len(outcomes))
+	}
+	return nil
 }
 
 // conclude tells of the client's evidence, which decides the exit status whatever else went wrong.
@@ -178,6 +198,21 @@ func (c *collector) take(in input) (refusals []error) {
 	return refusals
 }
 
+// fetch keeps each log's head, and returns the errors of those that gave none.
+func (c *collector) fetch(ctx context.Context) (failures []error) {
+	fetchHeads(ctx, c.client.Logs(), func(h head.Head, err error) {
+		switch answer, refused := errors.AsType[refusedAnswer](err); {
+		case refused:
+			c.refused = append(c.refused, input{read: answer.read})
+		case err != nil:
+			failures = append(failures, err)
+		default:
+			c.keep(h, false)
+		}
+	})
+	return failures
+}
+
 // addHeads adds what it can at once. It refuses the rest only if no node has a directory that opens it.
 func (f *pollinateFlags) addHeads(cmd *cobra.Command, to *client.Client, paths []string) []error {
 	c := collector{client: to, relied: map[string]bool{}}
@@ -192,16 +227,13 @@ func (f *pollinateFlags) addHeads(cmd *cobra.Command, to *client.Client, paths [
 		c.complain(fmt.Errorf("%q gave no head", origin))
 	}
 	if !f.noFetch {
-		fetchHeads(cmd.Context(), to.Logs(), func(h head.Head, err error) {
-			switch answer, refused := errors.AsType[refusedAnswer](err); {
-			case refused:
-				c.refused = append(c.refused, input{read: answer.read})
-			case err != nil:
-				c.complain(err)
-			default:
-				c.keep(h, false)
-			}
-		})
+		failures, logs := c.fetch(cmd.Context()), to.Logs()
+		if len(failures) > 0 && to.Refresh(cmd.Context()) == nil && to.Logs() != logs {
+			failures = c.fetch(cmd.Context()) // The log may have moved, or left.
+		}
+		for _, err := range failures {
+			c.complain(err)
+		}
 	}
 	// What is still refused gets an error of its own.
 	_ = to.RefreshUntil(cmd.Context(), func(*head.Logs) bool {
@@ -263,7 +295,7 @@ func (f *pollinateFlags) configure(cmd *cobra.Command, paths []string) (err erro
 	return err
 }
 
-// refresh comes before the heads are opened, since a log or its key may be new.
+// refresh gets the first directory. Rounds get the later ones.
 func (f *pollinateFlags) refresh(cmd *cobra.Command, c *client.Client) (problems []error) {
 	if f.directory != f.config.Directory {
 		if signed, err := readInput(cmd, f.directory); err != nil {
@@ -272,9 +304,10 @@ func (f *pollinateFlags) refresh(cmd *cobra.Command, c *client.Client) (problems
 			problems = append(problems, fmt.Errorf("%s: %w", f.directory, err))
 		}
 	}
-	if err := c.Refresh(cmd.Context()); err != nil && c.Serial() > 0 {
-		problems = append(problems, fmt.Errorf("went on with directory %d, which may be old: %.300s", c.Serial(), plaintext.Escape(err.Error())))
-	} else if err != nil && len(problems) == 0 {
+	if c.Serial() > 0 {
+		return problems
+	}
+	if err := c.Refresh(cmd.Context()); err != nil && len(problems) == 0 {
 		problems = append(problems, err)
 	}
 	return problems
@@ -314,7 +347,9 @@ func printOutcomes(out, warnings io.Writer, outcomes []client.Outcome) {
 			fate = "proven, let go"
 		case o.Conflict != nil:
 			fate = "CONFLICTS, kept"
-		case o.Rounds >= worryingRounds:
+		case o.Cause == client.Withheld:
+			fate = "WITHHELD, kept"
+		case o.Rounds >= worryingRounds, o.Rounds > 1 && o.Cause == client.Unjudged:
 			fmt.Fprintf(warnings, "warning: %v is still unproven after %d rounds: %s\n", o.Head, o.Rounds, o.Cause)
 		}
 		if o.OverBudget {
