@@ -3,7 +3,6 @@ package head
 import (
 	"bytes"
 	"encoding/base64"
-	"fmt"
 	"strconv"
 	"time"
 	"unicode/utf8"
@@ -84,7 +83,10 @@ func parseText(text []byte, outsized bool) (checkpoint, error) {
 }
 
 func checkpointText(origin string, tree fullTree) []byte {
-	return fmt.Appendf(nil, "%s\n%d\n%s\n", origin, tree.size, tree.root)
+	const room = 256 // for the size, the root, and often a signature line
+	b := append(append(make([]byte, 0, 2*len(origin)+room), origin...), '\n')
+	b = append(strconv.AppendUint(b, tree.size, 10), '\n')
+	return append(base64.StdEncoding.AppendEncode(b, tree.root[:]), '\n')
 }
 
 func isNoteText(b []byte) bool {

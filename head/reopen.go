@@ -3,8 +3,7 @@ package head
 import (
 	"bytes"
 	"crypto"
-	"encoding/asn1"
-	"math/big"
+	"encoding/binary"
 
 	"keelstone.example/treepollen/internal/machine/vouched"
 )
@@ -44,20 +43,27 @@ func (l *Log) unchecked(c checkpoint, s signature) (Head, bool) {
 type speller struct{ scheme }
 
 func (s speller) verify(_ crypto.Hash, _, sig []byte) ([]byte, bool) {
-	e, isECDSA := s.scheme.(ecdsaScheme)
-	if !isECDSA {
-		return sig, true
+	if e, isECDSA := s.scheme.(ecdsaScheme); isECDSA {
+		return e.canonical(sig)
 	}
-	var pair struct{ R, S *big.Int }
-	if _, err := asn1.Unmarshal(sig, &pair); err != nil {
-		return nil, false
+	return sig, true
+}
+
+// Checkpoint spells a CT head as its log's checkpoint, and verifies nothing. It returns nil if log_id names no known log.
+func (ls *Logs) Checkpoint(sth STH) []byte {
+	if len(sth.LogID) != len(Hash{}) || len(sth.Root) != len(Hash{}) || sth.Version != 0 {
+		return nil
 	}
-	if strict, err := asn1.Marshal(pair); err != nil || !bytes.Equal(strict, sig) {
-		return nil, false
+	log := ls.byCTLogID[Hash(sth.LogID)]
+	if log == nil {
+		return nil
 	}
-	if flipped := new(big.Int).Sub(e.key.Params().N, pair.S); flipped.Cmp(pair.S) < 0 {
-		pair.S = flipped
+	var signer *key
+	for _, k := range log.keys { // as verifyUnnamed chooses
+		if k.kind == typeRFC6962 && k.ctLogID == Hash(sth.LogID) && (signer == nil || k.name == log.Origin) {
+			signer = k
+		}
 	}
-	canonical, err := asn1.Marshal(pair)
-	return canonical, err == nil
+	signature := append(binary.BigEndian.AppendUint64(make([]byte, 0, 128), sth.Timestamp), sth.Signature...)
+	return appendSignatureLine(append(checkpointText(log.Origin, fullTree{sth.TreeSize, Hash(sth.Root)}), '\n'), signer.name, signer.id, signature)
 }

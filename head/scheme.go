@@ -8,7 +8,6 @@ import (
 	"crypto/rsa"
 	_ "crypto/sha512" // for ctHashes
 	"crypto/x509"
-	"encoding/asn1"
 	"errors"
 	"fmt"
 	"math/big"
@@ -36,10 +35,12 @@ func digest(hash crypto.Hash, message []byte) []byte {
 }
 
 const (
-	asn1Sequence = 0x30
-	minCurveBits = 256
-	minRSABits   = 2048
-	maxRSABits   = 8192
+	asn1Integer    = 0x02
+	asn1Sequence   = 0x30
+	asn1LongLength = 0x81 // One byte of length follows.
+	minCurveBits   = 256
+	minRSABits     = 2048
+	maxRSABits     = 8192
 )
 
 // scheme is a public key with its signature algorithm.
@@ -95,15 +96,44 @@ func (e ecdsaScheme) verify(hash crypto.Hash, message, sig []byte) ([]byte, bool
 	if !e.accepts(digest(hash, message), sig) {
 		return nil, false
 	}
-	var pair struct{ R, S *big.Int }
-	if _, err := asn1.Unmarshal(sig, &pair); err != nil {
-		return nil, false
+	return e.canonical(sig)
+}
+
+// canonical gives the signature with the smaller of s and -s. It flips none that is not strict DER.
+// Package asn1 would take longer over this than a relay takes to find the head.
+func (e ecdsaScheme) canonical(sig []byte) ([]byte, bool) {
+	pair, _ := cutDER(sig)
+	r, rest := cutDER(pair)
+	digits, _ := cutDER(rest)
+	var s, flipped big.Int
+	if flipped.Sub(e.key.Params().N, s.SetBytes(digits)).Cmp(&s) >= 0 {
+		return sig, true
 	}
-	if flipped := new(big.Int).Sub(e.key.Params().N, pair.S); flipped.Cmp(pair.S) < 0 {
-		pair.S = flipped
+	return encodePair(r, &flipped), flipped.Sign() > 0 && bytes.Equal(encodePair(r, &s), sig)
+}
+
+// cutDER returns the content of an element of under 256 bytes, and what follows. It checks nothing.
+func cutDER(b []byte) (content, rest []byte) {
+	if len(b) > 2 && b[1] == asn1LongLength {
+		b = b[1:]
 	}
-	canonical, err := asn1.Marshal(pair)
-	return canonical, err == nil
+	if len(b) < 2 || int(b[1]) > len(b)-2 {
+		return nil, nil
+	}
+	return b[2:][:b[1]], b[2:][b[1]:]
+}
+
+func appendDER(b []byte, tag byte, content []byte) []byte {
+	if b = append(b, tag); len(content) >= 0x80 {
+		b = append(b, asn1LongLength)
+	}
+	return append(append(b, byte(len(content))), content...)
+}
+
+func encodePair(r []byte, s *big.Int) []byte {
+	digits := s.FillBytes(make([]byte, s.BitLen()/8+1)) // The first bit is the sign.
+	pair := appendDER(appendDER(make([]byte, 0, 160), asn1Integer, r), asn1Integer, digits)
+	return appendDER(make([]byte, 0, len(pair)+3), asn1Sequence, pair)
 }
 
 // ownHash is as strong as the curve. Some signers of notes use it, and others SHA-256 on any curve.

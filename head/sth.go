@@ -53,7 +53,12 @@ func (k *key) tlsHeader(hash byte, sig []byte) []byte {
 
 // ParseSTH reads JSON without verifying it. The members that gossip adds are not signed, so
 // it passes over sth_version, and over a log_id that cannot be one. An error is a [*Refusal].
-func ParseSTH(data []byte) (STH, error) { return parseSTH(data, MaxRawSize) }
+func ParseSTH(data []byte) (STH, error) {
+	if sth, ok := parsePlainSTH(data); ok {
+		return sth, nil
+	}
+	return parseSTH(data, MaxRawSize)
+}
 
 func parseSTH(data []byte, limit int) (STH, error) {
 	var sth struct {
@@ -85,10 +90,17 @@ func parseSTH(data []byte, limit int) (STH, error) {
 	}
 	sth.STH.Timestamp = *sth.Timestamp
 	var id []byte
-	if json.Unmarshal(sth.LogID, &id) == nil && len(id) == len(Hash{}) && Hash(id) != (Hash{}) { // Google's library writes zeros for none.
-		sth.STH.LogID = id
+	if json.Unmarshal(sth.LogID, &id) == nil {
+		sth.STH.LogID = logIDOrNil(id)
 	}
 	return sth.STH, nil
+}
+
+func logIDOrNil(id []byte) []byte {
+	if len(id) != len(Hash{}) || Hash(id) == (Hash{}) { // Google's library writes zeros for none.
+		return nil
+	}
+	return id
 }
 
 // withoutLookalikes drops members that differ only in case from one with an RFC 6962 name. Package
