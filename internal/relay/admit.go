@@ -21,66 +21,99 @@ type climber struct {
 	stay *stay
 }
 
+// A visit is one hand-in on its way through the relay.
+type visit struct {
+	intake.HandIn
+	ready   bool
+	queries []almanac.Query
+	results []api.Result
+	// In a mature network, the next three are empty for 99 heads of 100.
+	climbers []climber
+	doubtful []publicHead
+	accused  []int
+	recalled []int // answered from a page
+	room     extras
+	ticket   *ticket
+	// lacksProof is set if the client wants a proof that the relay cannot give yet.
+	lacksProof bool
+}
+
 // admit carries out the course of each head. A public head is durable on the word of this relay's neighbours, and any other once it is sealed.
 func (r *Relay) admit(ctx context.Context, in intake.HandIn) (results []api.Result, ticketID string) {
 	if in.Client.IsValid() { // A canary makes no relay busy.
 		r.heartbeat.NoteHandIn()
 	}
-	ready := r.Ready()
 	if in.Pollen != nil {
 		r.public.prover.askers.Add(1)
 	}
-	results = make([]api.Result, len(in.Heads))
-	climbers := make([]climber, 0, 8) // on the stack
-	var accused, recalled []int
-	var doubtful []publicHead
-	var room extras
-	needsTicket, queries := false, r.recall(in)
+	v := visit{HandIn: in, ready: r.Ready(), queries: r.recall(in), results: make([]api.Result, len(in.Heads))}
 	for i, h := range in.Heads {
-		if h.IsZero() {
-			continue
-		}
-		if result, ok := r.answerFromAlmanac(queries[i], in.Pollen); ok {
-			results[i], recalled = result, append(recalled, i)
-			if key, hasCopies := r.keyOfPaged(h, queries[i].Page); !hasCopies {
-				doubtful = append(doubtful, publicHead{climber{index: i, head: queries[i].BoundCopy(r.Logs(), h), course: course{seal: true, up: true}}, key})
-			}
-			continue
-		}
-		var next course
-		var toPollen link
-		if results[i], next, toPollen = r.answer(h, in.Pollen); next.up {
-			next.urgent = next.urgent || queries[i].Refutes(h.Tree())
-			climbers = append(climbers, climber{index: i, head: queries[i].BoundCopy(r.Logs(), h), course: next})
-		}
-		if key := entry.HeadKey(h).Short(); !next.seal && !next.refuse && !r.heartbeat.HasSpareCopies(key) {
-			doubtful = append(doubtful, publicHead{climber{index: i, head: h, course: course{seal: true, up: true, urgent: next.accuse}}, key})
-		}
-		if next.accuse || r.conflictsWithPage(&queries[i]) {
-			accused = append(accused, i)
-		}
-		if common := results[i].Common; common != "" && room.admits(h.LogID()) {
-			room.bytes += len(common)
-		} else if common != "" {
-			results[i] = api.Result{Status: api.Retry, OverBudget: true}
-		}
-		needsTicket = needsTicket || toPollen == unproven
-	}
-	var t *ticket
-	if needsTicket && ready {
-		t = r.ticketFor(in, recalled, results)
-	}
-	taken := r.makeDurable(ctx, in, climbers, doubtful, t, ready, results)
-	// Evidence comes last, so that a hand-in which waits holds none.
-	for _, i := range accused {
-		if results[i].Evidence = r.evidenceAgainst(in.Heads[i], &queries[i], &room); results[i].Evidence != nil && t != nil {
-			r.tickets.note(t, i, finding{evidence: results[i].Evidence})
+		if !h.IsZero() && !r.answerFromPage(&v, i) {
+			r.setCourse(&v, i)
 		}
 	}
-	if !ready {
-		retryAll(results)
+	if v.lacksProof && v.ready {
+		v.ticket = r.ticketFor(in, v.recalled, v.results)
 	}
-	return results, r.issueIfOfUse(t, taken, results)
+	taken := r.makeDurable(ctx, &v)
+	r.addEvidence(&v) // last, so that a hand-in which waits holds none
+	if !v.ready {
+		retryAll(v.results)
+	}
+	return v.results, r.issueIfOfUse(v.ticket, taken, v.results)
+}
+
+// answerFromPage reports whether the almanac has answered for a head.
+func (r *Relay) answerFromPage(v *visit, i int) bool {
+	h, q := v.Heads[i], &v.queries[i]
+	result, ok := r.answerFromAlmanac(*q, v.Pollen)
+	if !ok {
+		return false
+	}
+	if v.recalled == nil {
+		v.recalled = make([]int, 0, len(v.Heads))
+	}
+	v.results[i], v.recalled = result, append(v.recalled, i)
+	if key, hasCopies := r.keyOfPaged(h, q.Page); !hasCopies {
+		v.doubt(i, q.BoundCopy(r.Logs(), h), key, false)
+	}
+	return true
+}
+
+// setCourse gives any other head the result that it has if its course goes well.
+func (r *Relay) setCourse(v *visit, i int) {
+	h, q := v.Heads[i], &v.queries[i]
+	result, next, toPollen := r.answer(h, v.Pollen)
+	if next.up {
+		next.urgent = next.urgent || q.Refutes(h.Tree())
+		v.climbers = append(v.climbers, climber{index: i, head: q.BoundCopy(r.Logs(), h), course: next})
+	}
+	if key := entry.HeadKey(h).Short(); !next.seal && !next.refuse && !r.heartbeat.HasSpareCopies(key) {
+		v.doubt(i, h, key, next.accuse)
+	}
+	if next.accuse || r.conflictsWithPage(q) {
+		v.accused = append(v.accused, i)
+	}
+	if result.Common != "" && !v.room.admits(h.LogID()) {
+		result = api.Result{Status: api.Retry, OverBudget: true}
+	}
+	v.room.bytes += len(result.Common)
+	v.results[i], v.lacksProof = result, v.lacksProof || toPollen == unproven
+}
+
+// doubt notes a public head whose copies the last beat has not shown.
+func (v *visit) doubt(i int, h head.Head, key heartbeat.Key, urgent bool) {
+	v.doubtful = append(v.doubtful, publicHead{climber{index: i, head: h, course: course{seal: true, up: true, urgent: urgent}}, key})
+}
+
+func (r *Relay) addEvidence(v *visit) {
+	for _, i := range v.accused {
+		encoded := r.evidenceAgainst(v.Heads[i], &v.queries[i], &v.room)
+		v.results[i].Evidence = encoded
+		if encoded != nil && v.ticket != nil {
+			r.tickets.note(v.ticket, i, finding{evidence: encoded})
+		}
+	}
 }
 
 func retryAll(results []api.Result) {
@@ -90,24 +123,24 @@ func retryAll(results []api.Result) {
 }
 
 // makeDurable gets or finds the copies of each head, and else makes its result "retry". It says which climbers the mix has taken.
-func (r *Relay) makeDurable(ctx context.Context, in intake.HandIn, climbers []climber, doubtful []publicHead, t *ticket, ready bool, results []api.Result) (taken []bool) {
+func (r *Relay) makeDurable(ctx context.Context, v *visit) (taken []bool) {
 	var round heartbeat.Round
-	asks := len(doubtful) > 0 && ready && ctx.Err() == nil
+	asks := len(v.doubtful) > 0 && v.ready && ctx.Err() == nil
 	if asks { // The round runs while the others are sealed.
-		round = r.askFor(doubtful)
+		round = r.askFor(v.doubtful)
 	}
-	taken = r.sendUp(ctx, in, climbers, t, ready)
+	taken = r.sendUp(ctx, v.HandIn, v.climbers, v.ticket, v.ready)
 	if !asks {
-		for _, h := range doubtful {
-			results[h.index].Status = api.Retry
+		for _, h := range v.doubtful {
+			v.results[h.index].Status = api.Retry
 		}
-	} else if lacking := r.unconfirmed(ctx, visitor.Of(in.Client), round, doubtful); len(lacking) > 0 {
-		r.sendUp(ctx, in, lacking, nil, ready)
-		climbers = append(climbers, lacking...)
+	} else if lacking := r.unconfirmed(ctx, visitor.Of(v.Client), round, v.doubtful); len(lacking) > 0 {
+		r.sendUp(ctx, v.HandIn, lacking, nil, v.ready)
+		v.climbers = append(v.climbers, lacking...)
 	}
-	for _, c := range climbers {
+	for _, c := range v.climbers {
 		if c.seal && !c.stay.sealed {
-			results[c.index].Status = api.Retry
+			v.results[c.index].Status = api.Retry
 		}
 	}
 	return taken
