@@ -187,6 +187,9 @@ func (r *Relay) Table() *intake.Table { return r.public.table.Load() }
 // Recall implements intake.Backend.
 func (r *Relay) Recall(queries []almanac.Query) { r.library.Recall(queries) }
 
+// RecallsAtOnce implements intake.Backend.
+func (r *Relay) RecallsAtOnce() bool { return r.library.IsQuick() }
+
 // Conflicts implements intake.Backend.
 func (r *Relay) Conflicts(log head.LogID, tree head.Tree) bool {
 	return r.public.Check(log, tree) == ledger.Conflicting

@@ -22,6 +22,8 @@ type Backend interface {
 	Table() *Table
 	// Recall looks heads up in the almanac. It may block for some milliseconds.
 	Recall([]almanac.Query)
+	// RecallsAtOnce reports whether Recall is unlikely to block.
+	RecallsAtOnce() bool
 	// MayRecall reports, without blocking, whether Recall is likely to find a checkpoint.
 	MayRecall(raw []byte) bool
 	// Conflicts reports whether a tree, which nobody has verified yet, conflicts with the mirror.

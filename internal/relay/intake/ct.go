@@ -34,7 +34,7 @@ func (d *desk) pollinateCT(ctx context.Context, x *exchange) {
 	}
 	var draft05 bool
 	var err error
-	if decode := func() { draft05, err = x.decodeSTHs() }; len(x.body) <= maxPooled {
+	if decode := func() { draft05, err = x.decodeSTHs(d.backend.Logs()) }; len(x.body) <= maxPooled {
 		decode()
 	} else if !d.checks.do(x.from, turnBytes, decode) {
 		x.failBusy()
@@ -59,7 +59,12 @@ func (d *desk) pollinateCT(ctx context.Context, x *exchange) {
 }
 
 // decodeSTHs fills x.items from the body, and says which form that had.
-func (x *exchange) decodeSTHs() (draft05 bool, err error) {
+func (x *exchange) decodeSTHs(logs *head.Logs) (draft05 bool, err error) {
+	if draft05, ok := x.decodePlainSTHs(logs); ok {
+		return draft05, nil
+	}
+	clear(x.items)
+	x.items = x.items[:0]
 	var request struct{ STHs, V1, V2 sthList }
 	if err := json.Unmarshal(bytes.TrimPrefix(x.body, []byte("\uFEFF")), &request); err != nil {
 		return false, err
@@ -71,12 +76,58 @@ func (x *exchange) decodeSTHs() (draft05 bool, err error) {
 		return false, errTooManySTHs
 	}
 	for _, raw := range slices.Concat(request.STHs, request.V1) {
-		x.items = append(x.items, item{format: ctJSON, raw: raw})
+		x.items = append(x.items, item{format: ctJSON, raw: raw, sth: parseSTH(logs, raw)})
 	}
 	for _, raw := range request.V2 {
 		x.items = append(x.items, item{format: ctV2JSON, raw: raw})
 	}
 	return request.STHs == nil, nil
+}
+
+// decodePlainSTHs reads a body of one list of flat, well-formed heads. Package json takes longer over that than the rest of the hand-in.
+func (x *exchange) decodePlainSTHs(logs *head.Logs) (draft05, ok bool) {
+	rest, ok := cutTokens(x.body, "{", `"sths"`, ":", "[")
+	if draft05 = !ok; draft05 {
+		rest, ok = cutTokens(x.body, "{", `"v1"`, ":", "[")
+	}
+	for ok && len(x.items) < api.MaxHeads && bytes.HasPrefix(rest, []byte("{")) {
+		raw := rest[:bytes.IndexByte(rest, '}')+1]
+		it := item{format: ctJSON, raw: raw, sth: parseSTH(logs, raw)}
+		if it.sth == nil {
+			break
+		}
+		x.items = append(x.items, it)
+		if after, isLast := cutTokens(rest[len(raw):], "]", "}"); isLast {
+			return draft05, len(after) == 0
+		}
+		rest, ok = cutTokens(rest[len(raw):], ",")
+	}
+	return false, false
+}
+
+// cutTokens returns what follows some tokens of JSON and the white space around them.
+func cutTokens(b []byte, tokens ...string) (rest []byte, ok bool) {
+	const space = " \t\r\n"
+	for _, token := range tokens {
+		if b, ok = bytes.CutPrefix(bytes.TrimLeft(b, space), []byte(token)); !ok {
+			return nil, false
+		}
+	}
+	return bytes.TrimLeft(b, space), true
+}
+
+// A parsedSTH is a CT head that nobody has verified. It has a checkpoint if it names a known log.
+type parsedSTH struct {
+	head.STH
+	checkpoint []byte
+}
+
+func parseSTH(logs *head.Logs, raw []byte) *parsedSTH {
+	sth, err := head.ParseSTH(raw)
+	if err != nil {
+		return nil // Its check says why.
+	}
+	return &parsedSTH{sth, logs.Checkpoint(sth)}
 }
 
 // An sthList is a JSON array that stops decoding at the limit of a hand-in.
@@ -137,16 +188,6 @@ func (d *desk) likeliestFirst(logs *head.Logs, size int64) []*head.Log {
 	return slices.SortedFunc(slices.Values(logs.All()), func(a, b *head.Log) int {
 		return cmp.Compare(distance(a), distance(b))
 	})
-}
-
-// claimOfSTH returns the tree that a CT head claims, and the log whose pollen has its log_id.
-func (d *desk) claimOfSTH(raw []byte) (log head.LogID, tree head.Tree, ok bool) {
-	sth, err := head.ParseSTH(raw)
-	if err != nil || len(sth.Root) != len(tree.Hash) || sth.TreeSize > head.MaxTreeSize {
-		return log, tree, false
-	}
-	log, ok = d.snapshot().ctLogs[string(sth.LogID)]
-	return log, head.Tree{N: int64(sth.TreeSize), Hash: head.Hash(sth.Root)}, ok
 }
 
 func (x *exchange) writeCTResults(pollenMember []byte) {

@@ -11,6 +11,7 @@ import (
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/visitor"
+	"keelstone.example/treepollen/internal/shared/almanac"
 	"keelstone.example/treepollen/internal/shared/api"
 )
 
@@ -47,6 +48,8 @@ type exchange struct {
 	body    []byte
 	items   []item
 	heads   []head.Head
+	// recalled has a query for each item, or is nil if the almanac was not asked.
+	recalled []almanac.Query
 
 	status      int
 	contentType string
@@ -65,21 +68,21 @@ type item struct {
 	format    format
 	conflicts bool // by its own word
 	raw       []byte
+	sth       *parsedSTH // of a well-formed CT head in JSON
 	head      head.Head  // set once it is found valid
 	result    api.Result // has no status until it is decided
 	isTail    bool       // head is the valid end of raw, and result refuses what comes before it
 }
 
-func (it *item) lookUp(t *Table) {
-	switch it.format {
-	case checkpoints:
-		it.head = t.find(checkpoints, it.raw)
-	case ctJSON:
-		if sth, err := head.ParseSTH(it.raw); err == nil {
-			it.head = t.findSTH(sth)
-		}
-	default:
+// checkpoint is the head in that form, or nil if it has none.
+func (it *item) checkpoint() []byte {
+	switch {
+	case it.format == checkpoints:
+		return it.raw
+	case it.sth != nil:
+		return it.sth.checkpoint
 	}
+	return nil
 }
 
 // unread returns the items that are neither found valid nor refused.

@@ -120,6 +120,8 @@ func (b *fakeBackend) MayRecall([]byte) bool { return b.recalls.Load() }
 
 func (*fakeBackend) Recall([]almanac.Query) {}
 
+func (*fakeBackend) RecallsAtOnce() bool { return false }
+
 func (b *fakeBackend) Backlog(heads int) { b.backlog.Store(int64(heads)) }
 
 func (b *fakeBackend) Takes(netip.Addr) bool { return !b.full.Load() }

@@ -44,45 +44,22 @@ func newDesk(backend Backend, l limits, m *metrics) *desk {
 	}
 }
 
-// decide gives every item of x its result. It reports false if it has refused the whole request.
+// decide is a hand-in's whole way: it gives every item of x its result. It reports false if it has refused the whole request.
 func (d *desk) decide(ctx context.Context, x *exchange, pollen *Pollen) (ticket string, ok bool) {
-	if len(x.items) > turnHeads && !x.hold(len(x.items)*itemBytes) {
-		if !d.flood.flooding(x.from, x.suspect) {
-			d.readLater(x, x.unread())
-		}
-		x.failBusy()
+	if !d.holdItems(x) {
 		return "", false
 	}
 	caughtUp := d.backend.Ready() // First, so that it speaks of these logs.
 	logs := d.backend.Logs()
-	// Proofs are built outside the queue, so a client that wants many takes its turns for them here.
-	if pollen == nil || len(x.items) <= turnHeads {
-		d.lookUp(x, logs)
+	d.findPublic(x, logs, pollen != nil) // In a mature network that finds 99 heads of 100.
+	hasRoom := d.checkTheRest(x, logs)
+	if !d.shedUnread(x, hasRoom) {
+		return "", false
 	}
-	recalled, hasRoom := d.recall(x), false
-	if unread := x.unread(); len(unread) > 0 {
-		hasRoom = d.backend.Takes(x.client)
-		d.check(x, logs, unread, hasRoom)
-		d.backend.Backlog(d.checks.backlog() * turnHeads / 2 / turnBytes)
+	if x.shed {
+		pollen = nil
 	}
-	if unread := x.unread(); len(unread) > 0 {
-		d.metrics.shed.Add(float64(len(unread)))
-		flooding := d.flood.flooding(x.from, x.suspect)
-		// A few heads may be from an honest client that shares the flooder's address.
-		if !flooding || len(unread) <= 2*turnHeads {
-			d.readLater(x, unread)
-		}
-		if flooding {
-			d.admit(ended, x, recalled, nil)
-			x.failFlooding()
-			return "", false
-		}
-		// The client must go to another relay anyway. So this one spares itself the proofs and the pollen, unless only its road is full.
-		if hasRoom || !x.isMostlyPublic(len(unread)) {
-			x.shed, pollen = true, nil
-		}
-	}
-	ticket = d.admit(ctx, x, recalled, pollen)
+	ticket = d.admit(ctx, x, pollen)
 	if !caughtUp {
 		x.retryUnknownKeys()
 	}
@@ -90,6 +67,50 @@ func (d *desk) decide(ctx context.Context, x *exchange, pollen *Pollen) (ticket 
 		x.retryAfter = d.backend.RetryAfter()
 	}
 	return ticket, true
+}
+
+// holdItems takes the memory for many heads, or refuses the request.
+func (d *desk) holdItems(x *exchange) bool {
+	if len(x.items) <= turnHeads || x.hold(len(x.items)*itemBytes) {
+		return true
+	}
+	if !d.flood.flooding(x.from, x.suspect) {
+		d.readLater(x, x.unread())
+	}
+	x.failBusy()
+	return false
+}
+
+// checkTheRest verifies the heads that are not public. It reports whether there are some, and the road has room for them.
+func (d *desk) checkTheRest(x *exchange, logs *head.Logs) (hasRoom bool) {
+	if unread := x.unread(); len(unread) > 0 {
+		hasRoom = d.backend.Takes(x.client)
+		d.check(x, logs, unread, hasRoom)
+		d.backend.Backlog(d.checks.backlog() * turnHeads / 2 / turnBytes)
+	}
+	return hasRoom
+}
+
+// shedUnread leaves the heads that found no check for later. It reports false if it has refused a flooder's request.
+func (d *desk) shedUnread(x *exchange, hasRoom bool) bool {
+	unread := x.unread()
+	if len(unread) == 0 {
+		return true
+	}
+	d.metrics.shed.Add(float64(len(unread)))
+	flooding := d.flood.flooding(x.from, x.suspect)
+	// A few heads may be from an honest client that shares the flooder's address.
+	if !flooding || len(unread) <= 2*turnHeads {
+		d.readLater(x, unread)
+	}
+	if flooding {
+		d.admit(ended, x, nil)
+		x.failFlooding()
+		return false
+	}
+	// The client must go to another relay anyway. So this one spares itself the proofs and the pollen, unless only its road is full.
+	x.shed = hasRoom || !x.isMostlyPublic(len(unread))
+	return true
 }
 
 // retryUnknownKeys is for a relay that may have started from an old directory.
@@ -101,38 +122,6 @@ func (x *exchange) retryUnknownKeys() {
 	}
 }
 
-// lookUp finds the items that are settled.
-func (d *desk) lookUp(x *exchange, logs *head.Logs) {
-	if table := d.backend.Table(); table.IsFor(logs) {
-		for i := range x.items {
-			x.items[i].lookUp(table)
-		}
-	}
-}
-
-// recall finds the other items in the almanac. Reading that is work, so many heads, or a flooder's, first take their turns for a check.
-func (d *desk) recall(x *exchange) []almanac.Query {
-	if len(x.items) == 0 || len(x.items) > turnHeads || x.items[0].format != checkpoints || d.flood.flooding(x.from, x.suspect) {
-		return nil
-	}
-	defer timing.LookUp.Since(time.Now())
-	queries := make([]almanac.Query, len(x.items))
-	for i := range x.items {
-		if it := &x.items[i]; it.head.IsZero() && it.result.Status == "" {
-			queries[i].Raw = it.raw
-		}
-	}
-	d.backend.Recall(queries)
-	for i, q := range queries {
-		if q.Entry != nil {
-			x.items[i].head = q.Head
-		} else if _, tree, ok := entry.Claim(q.Raw); ok {
-			x.items[i].conflicts = q.Refutes(tree)
-		}
-	}
-	return queries
-}
-
 // ended is a ctx with which the backend mixes heads, and makes no copies.
 var ended = func() context.Context {
 	ctx, cancel := context.WithCancel(context.Background())
@@ -141,15 +130,15 @@ var ended = func() context.Context {
 }()
 
 // admit has the backend decide the valid heads. Those that were not read get "retry".
-func (d *desk) admit(ctx context.Context, x *exchange, recalled []almanac.Query, pollen *Pollen) (ticket string) {
-	recalled = x.cutTails(recalled)
+func (d *desk) admit(ctx context.Context, x *exchange, pollen *Pollen) (ticket string) {
+	x.cutTails()
 	for i := range x.items {
 		x.heads = append(x.heads, x.items[i].head)
 	}
 	var results []api.Result
 	// A visitor without a valid head is no part of a crowd.
 	if slices.ContainsFunc(x.heads, func(h head.Head) bool { return !h.IsZero() }) {
-		results, ticket = d.backend.Admit(ctx, HandIn{Client: x.client, Heads: x.heads, Recalled: recalled, Pollen: pollen})
+		results, ticket = d.backend.Admit(ctx, HandIn{Client: x.client, Heads: x.heads, Recalled: x.recalled, Pollen: pollen})
 	}
 	for i := range x.items {
 		switch it := &x.items[i]; {
@@ -162,17 +151,16 @@ func (d *desk) admit(ctx context.Context, x *exchange, recalled []almanac.Query,
 	return ticket
 }
 
-// cutTails makes an item of each valid head that a damaged one had run into. It keeps recalled in step.
-func (x *exchange) cutTails(recalled []almanac.Query) []almanac.Query {
+// cutTails makes an item of each valid head that a damaged one had run into. It keeps x.recalled in step.
+func (x *exchange) cutTails() {
 	for i := len(x.items) - 1; i >= 0; i-- {
 		if it := x.items[i]; it.isTail {
 			x.items = slices.Replace(x.items, i, i+1, item{result: it.result}, item{head: it.head})
-			if i < len(recalled) {
-				recalled = slices.Replace(recalled, i, i+1, almanac.Query{}, almanac.Query{})
+			if i < len(x.recalled) {
+				x.recalled = slices.Replace(x.recalled, i, i+1, almanac.Query{}, almanac.Query{})
 			}
 		}
 	}
-	return recalled
 }
 
 // check verifies as many items as the queue has room for. Without room on the road, those are the conflicts alone.
@@ -225,14 +213,7 @@ func (d *desk) check(x *exchange, logs *head.Logs, items []*item, hasRoom bool) 
 
 // claimsConflict reports whether an item, if it proves valid, conflicts with the mirror or with a page that was read for it.
 func (d *desk) claimsConflict(logs *head.Logs, it *item) bool {
-	var log head.LogID
-	var tree head.Tree
-	var ok bool
-	if it.format == checkpoints {
-		log, tree, ok = claimOf(logs, it.raw)
-	} else {
-		log, tree, ok = d.claimOfSTH(it.raw)
-	}
+	log, tree, ok := claimOf(logs, it.checkpoint())
 	it.conflicts = it.conflicts || ok && d.backend.Conflicts(log, tree)
 	return it.conflicts
 }

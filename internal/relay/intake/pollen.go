@@ -20,7 +20,6 @@ const (
 type snapshot struct {
 	pollen *Pollen
 	built  time.Time
-	ctLogs map[string]head.LogID // by log_id
 
 	checkpoints  []byte   // the body of GET /v1/pollen
 	notes        [][]byte // of each grain, as JSON strings
@@ -52,13 +51,12 @@ func cached(last *atomic.Pointer[snapshot], pollen *Pollen) *snapshot {
 }
 
 func newSnapshot(pollen *Pollen, now time.Time) *snapshot {
-	s := &snapshot{pollen: pollen, built: now, ctLogs: map[string]head.LogID{}}
+	s := &snapshot{pollen: pollen, built: now}
 	sths := []head.STH{}
 	for _, grain := range pollen.Grains {
 		s.checkpoints = append(s.checkpoints, head.InSeries(grain.Note)...)
 		s.notes = append(s.notes, appendJSON(nil, string(grain.Note)))
 		if sth, ok := grain.Head.STH(); ok {
-			s.ctLogs[string(sth.LogID)] = grain.Head.LogID()
 			if signed, _ := grain.Head.Timestamp(); now.Sub(signed) < ctFreshness {
 				sths = append(sths, sth)
 			}

@@ -148,6 +148,6 @@ func (p *porch) lastLook(c *conn) {
 // skim splits a hand-in, and returns the heads that are not settled.
 func (d *desk) skim(x *exchange) []*item {
 	x.split()
-	d.lookUp(x, d.backend.Logs())
+	d.lookUp(x.items, d.backend.Logs())
 	return x.unread()
 }
