@@ -35,6 +35,19 @@ These are `cost/mature` at 11,000 hand-ins a second for 20 s, on one borrowed 32
 In the last three the rig itself was 13 to 29 s late, so they compare only roughly. The strict form has one clean run. It cost 27% more there, where a tenth was allowed, and twice as much on starved cores. The margin stays.
 Nobody has compared the two with 80 ms between zones, where the strict form adds that round trip to every hand-in.
 
+## A lost zone, and a start
+
+A relay must read a new neighbour's whole list before it counts that neighbour's pages, which are the oldest keys. The rig's short runs have few heads, and hid how long that takes.
+These are simulated, with the target's 45,000 keys and a round trip of 80 ms. A head without its margin waits, and is sealed after 1.5 to 3 s.
+
+| | Without the margin when a zone falls silent | A starting relay knows of its oldest page |
+|---|---|---|
+| 1,024 keys a call, with a rest after each | 6.05 s | after 6.97 s |
+| **Twice as many after each quick call, up to 8,192, and no rest** | 0.05 s | within its first round |
+| And a busy relay reads nine spare neighbours every 15 s | 0 | the same |
+
+So a lost zone would have turned every relay cold for seconds, at the peak too. The spares were thrown away: they saved 50 ms, for nine more connections.
+
 ## What stands between this and 0.3 ms
 
 On an idle machine `cost/mature` takes [0.57 to 0.69 ms](../docs/performance.md), of which auditors have 0.06. The rest is the door.

@@ -29,8 +29,8 @@ const (
 	wordLife, margin = 2 * time.Second, 2
 	// Notice is how long before it deletes a page a relay withdraws it.
 	Notice = 5 * wordLife
-	// A peer may be sent servedRate bytes of keys a second, and each call counts as callCost more.
-	servedRate, callCost = 1 << 20, 1 << 10
+	// A peer may be sent servedRate bytes of keys a second, or a whole list at once. Each call counts as callCost more.
+	servedRate, servedAtOnce, callCost = 1 << 20, 3 << 20, 1 << 10
 )
 
 // Heartbeat is one relay's list of keys, and what it knows of its neighbours' lists.
@@ -62,7 +62,7 @@ type ring struct {
 // New answers neighbours, but not while stalled says that the disk does not sync.
 func New(env host.Env, stalled func() bool) *Heartbeat {
 	h := &Heartbeat{
-		env: env, stalled: stalled, own: newInventory(), shares: peer.NewShares(servedRate, servedRate),
+		env: env, stalled: stalled, own: newInventory(), shares: peer.NewShares(servedRate, servedAtOnce),
 		load: loadMeter{stirred: clock.NewSignal()}, due: clock.NewSignal(), heard: clock.NewSignal(),
 		holders: holders{byKey: map[Key]uint64{}}, neighbours: map[string]*neighbour{}, rounds: rounds{advanced: make(chan struct{})},
 	}
@@ -101,7 +101,7 @@ func (h *Heartbeat) serve(_ context.Context, from string, q Question) (Answer, e
 	}
 	if h.shares.Take(from, callCost) {
 		h.load.noteNeighbour(q.Load)
-		if a := h.own.answer(q.Known); h.shares.Take(from, len(Key{})*(len(a.Vouched)+len(a.Withdrawn))) {
+		if a := h.own.answer(q.Known, q.mostKeys()); h.shares.Take(from, len(Key{})*(len(a.Vouched)+len(a.Withdrawn))) {
 			return a, nil
 		}
 	}

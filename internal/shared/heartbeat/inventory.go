@@ -67,7 +67,7 @@ func (v *inventory) size() int {
 }
 
 // answer gives what is new, and then older keys from the newest down: most clients bring young heads.
-func (v *inventory) answer(known Cursor) (a Answer) {
+func (v *inventory) answer(known Cursor, most int) (a Answer) {
 	v.mu.RLock()
 	defer v.mu.RUnlock()
 	missed := v.withdrawals - known.Withdrawn
@@ -82,11 +82,11 @@ func (v *inventory) answer(known Cursor) (a Answer) {
 		}
 	}
 	newer, older := v.list[v.countUpTo(known.To):], v.list[:v.countUpTo(known.From)]
-	for ; len(newer) > 0 && len(a.Vouched) < keysPerAnswer; newer = newer[1:] {
+	for ; len(newer) > 0 && len(a.Vouched) < most; newer = newer[1:] {
 		give(newer[0])
 		known.To = newer[0].number
 	}
-	for ; len(older) > 0 && len(a.Vouched) < keysPerAnswer; older = older[:len(older)-1] {
+	for ; len(older) > 0 && len(a.Vouched) < most; older = older[:len(older)-1] {
 		give(older[len(older)-1])
 		known.From = older[len(older)-1].number - 1
 	}

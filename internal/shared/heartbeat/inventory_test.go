@@ -16,7 +16,7 @@ func TestAnAskerNeverCountsAKeyThatIsGoneAndGetsAllOthers(t *testing.T) {
 		list, known, of, cursor := newInventory(), holders{byKey: map[Key]uint64{}}, holding{}, Cursor{}
 		anyKey := func() Key { return Key{byte(random.IntN(256)), byte(random.IntN(64)), 1} }
 		ask := func() (more bool) {
-			a := list.answer(cursor)
+			a := list.answer(cursor, keysPerAnswer)
 			if !known.take(&of, a) {
 				t.Fatalf("seed %d: an honest answer is refused", seed)
 			}
@@ -33,7 +33,7 @@ func TestAnAskerNeverCountsAKeyThatIsGoneAndGetsAllOthers(t *testing.T) {
 			case 0:
 				list = newInventory()
 			case 1:
-				list.answer(cursor)
+				list.answer(cursor, keysPerAnswer)
 			case 2, 3, 4:
 				for range count {
 					list.add(anyKey())

@@ -37,6 +37,8 @@ type neighbour struct {
 	holding
 	cursor  Cursor
 	hasMore bool
+	// wanted grows while its list comes quickly.
+	wanted int
 	// reading bounds the calls for the rest of its list, since a liar's has no end.
 	reading *rate.Limiter
 	// Its word is the answer to a question that was put at asked, in the round heard. Without conn it is void.
@@ -239,7 +241,7 @@ func (h *Heartbeat) advance() {
 
 func (h *Heartbeat) call(ctx context.Context, n *neighbour, round uint64) {
 	h.mu.RLock()
-	q, asked := Question{Known: n.cursor, Load: h.Load()}, n.calling
+	q, asked := Question{Known: n.cursor, Load: h.Load(), Wanted: n.wanted}, n.calling
 	h.mu.RUnlock()
 	ctx, cancel := context.WithTimeout(ctx, callLimit)
 	defer cancel()
@@ -250,15 +252,20 @@ func (h *Heartbeat) call(ctx context.Context, n *neighbour, round uint64) {
 	before := n.keys
 	n.calling, n.tried = time.Time{}, round
 	if err != nil || !h.take(n, q, a) {
-		n.conn, n.down, n.hasMore = nil, time.Now(), false
+		n.conn, n.down, n.hasMore, n.wanted = nil, time.Now(), false, 0
 		h.choose()
 		h.due.Raise()
 		return
 	}
 	n.asked, n.heard, n.conn, n.answeredIn, n.down = asked, round, conn, h.latest, time.Time{}
 	n.hasMore = a.More && (a.Reset || n.keys > before) && n.reading.Allow()
-	if n.hasMore { // Resting as long as the call took leaves half of a slow link free.
-		n.moreAt = time.Now().Add(time.Since(asked))
+	switch took := time.Since(asked); {
+	case !n.hasMore:
+		n.wanted = 0
+	case took < lateAfter/2:
+		n.wanted, n.moreAt = 2*q.mostKeys(), time.Now()
+	default: // Resting as long as the call took leaves half of a slow link free.
+		n.wanted, n.moreAt = q.mostKeys()/2, time.Now().Add(took)
 	}
 	if round < h.dueFor(n) || n.hasMore {
 		h.due.Raise()
@@ -270,7 +277,7 @@ func (h *Heartbeat) call(ctx context.Context, n *neighbour, round uint64) {
 // take reports whether an answer is within its bounds, and has been applied. It needs h.mu.
 func (h *Heartbeat) take(n *neighbour, q Question, a Answer) bool {
 	isForgotten := n.cursor != q.Known && !a.Reset
-	if isForgotten || len(a.Vouched) > keysPerAnswer || len(a.Withdrawn) > maxWithdrawn || !h.holders.take(&n.holding, a) {
+	if isForgotten || len(a.Vouched) > q.mostKeys() || len(a.Withdrawn) > maxWithdrawn || !h.holders.take(&n.holding, a) {
 		h.forget(n)
 		return false
 	}

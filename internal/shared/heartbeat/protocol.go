@@ -12,8 +12,8 @@ var Beat = peer.Quick(peer.Method[Question, Answer]("heartbeat.beat"))
 const (
 	// MaxKeys bounds what one relay vouches for.
 	MaxKeys = 1 << 17
-	// keysPerAnswer keeps an answer quick on a slow link too.
-	keysPerAnswer = 1024
+	// keysPerAnswer keeps an answer quick on a slow link too. An asker on a fast one may want up to mostPerAnswer.
+	keysPerAnswer, mostPerAnswer = 1024, 8192
 	// An asker that has missed more than maxWithdrawn withdrawals begins anew.
 	maxWithdrawn = 8192
 )
@@ -50,7 +50,11 @@ type Cursor struct {
 type Question struct {
 	Known Cursor
 	Load  Load `cbor:",omitzero"`
+	// Wanted is how many keys the answer may have.
+	Wanted int `cbor:",omitzero"`
 }
+
+func (q Question) mostKeys() int { return min(max(q.Wanted, keysPerAnswer), mostPerAnswer) }
 
 // An Answer has all withdrawals since the Question's cursor, and some of the keys that it lacks.
 type Answer struct {
