@@ -37,8 +37,6 @@ func (j *Judge) lookAhead(ctx context.Context, log *head.Log) {
 	if m == nil || log.URL == "" {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, askLimit)
-	defer cancel()
 	top, mayRise := j.tieOutlook(ctx, m, log.ID())
 	if !mayRise || !m.StandsStill() {
 		return
@@ -55,9 +53,9 @@ func (j *Judge) lookAhead(ctx context.Context, log *head.Log) {
 	case !begun:
 		// The stale checkpoint's own tiles may be gone. The next poll can cut them from these.
 		_, _ = m.AskBetween(ctx, served.Tree(), h)
-		j.note(log, key, q, j.ask(ctx, key))
+		j.put(ctx, log, key, q, j.ask)
 	case j.vouches(log.ID(), served.Tree()):
-		j.note(log, key, q, j.askAhead(ctx, key))
+		j.put(ctx, log, key, q, j.askAhead)
 	}
 }
 
@@ -138,8 +136,6 @@ func (j *Judge) askAhead(ctx context.Context, key feed.Key) error {
 
 // linkToOutlook asks for the link between h and the outlook's top, or the tip if there is no outlook.
 func (j *Judge) linkToOutlook(ctx context.Context, m *mirror.Mirror, h head.Head) error {
-	ctx, cancel := context.WithTimeout(ctx, askLimit)
-	defer cancel()
 	var top head.Head
 	j.with(h.LogID(), func(d *docket) { top = d.outlook.top })
 	tip, _ := m.Tip()

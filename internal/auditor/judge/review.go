@@ -25,7 +25,8 @@ const (
 	reviewPause = 250 * time.Millisecond
 	// A round looks at so many open heads of a log, and asks about so many of them.
 	scannedAtOnce, askedAtOnce = 2048, 16
-	askLimit                   = 20 * time.Second
+	// askLimit is for requests that the log does not owe. A slow answer must not fail those that it does.
+	askLimit = 20 * time.Second
 	// sampledInPass is about how many heads of other homes are read in one pass through a log's open heads.
 	sampledInPass = 64
 	// leadsTime is how long the other homes leave a head to its lead, which may be unable to reach the log.
@@ -125,8 +126,8 @@ func (j *Judge) reviewSome(ctx context.Context, log *head.Log, after feed.Key) (
 			if ask != nil {
 				asked++
 				asking.Go(func() {
-					err := ask(ctx, key)
-					if j.note(log, key, q, err); !j.IsOpen(key) {
+					j.put(ctx, log, key, q, ask)
+					if !j.IsOpen(key) {
 						answered.Store(true)
 					}
 				})
@@ -186,8 +187,6 @@ func (j *Judge) ask(ctx context.Context, key feed.Key) error {
 // askLog asks how an open head stands to the tip, and failing that to other heads: no log
 // can turn a fork into mere withholding by refusing one link.
 func (j *Judge) askLog(ctx context.Context, m *mirror.Mirror, h head.Head) (err error) {
-	ctx, cancel := context.WithTimeout(ctx, askLimit)
-	defer cancel()
 	key := entry.HeadKey(h)
 	switch tip, begun := m.Tip(); {
 	case j.Recall(h):
@@ -224,6 +223,8 @@ func (j *Judge) seekOtherLinks(ctx context.Context, m *mirror.Mirror, h head.Hea
 	if skips {
 		return
 	}
+	ctx, cancel := context.WithTimeout(ctx, askLimit)
+	defer cancel()
 	linked := j.linkFromBelow(ctx, m, h)
 	for _, other := range j.neighbours(h) {
 		linked = j.compare(ctx, m, h, other) || linked

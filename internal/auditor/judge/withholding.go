@@ -46,6 +46,20 @@ func (q question) sinceLast() time.Duration { return clock.Now().Sub(time.UnixMi
 
 func (q question) isDue() bool { return q.sinceLast() >= q.Pause || q.sinceLast() < 0 }
 
+// lasted counts the time that a question took to end in err. This auditor may have been paused
+// meanwhile, so no single question gets a log reported.
+func (q question) lasted(err error, took, limit time.Duration) question {
+	if errors.Is(err, context.Canceled) {
+		return q
+	}
+	took = min(took, limit/2)
+	q.Waited += took
+	if !source.IsThrottled(err) {
+		q.Failed += took
+	}
+	return q
+}
+
 // after returns the state once a question has ended in err, and whether the log has withheld
 // for limit by now. Only a question that failed counts. A log that throttles is owed patience,
 // unless it has been silent on all questions, or picks on this one.
@@ -75,8 +89,10 @@ func (q question) after(err error, gap, silence, limit time.Duration) (next ques
 	return q, q.Failed >= limit
 }
 
-// note records how a question went, and reports a log that withholds.
-func (j *Judge) note(log *head.Log, key feed.Key, q question, err error) {
+// put asks a question, records how it went, and reports a log that withholds.
+func (j *Judge) put(ctx context.Context, log *head.Log, key feed.Key, q question, ask func(context.Context, feed.Key) error) {
+	gap, began := q.sinceLast(), time.Now()
+	err := ask(ctx, key)
 	m, limit := j.Mirrors.Of(log.ID()), j.env.Directory.Get().Timing().Withholding
 	switch {
 	case err == nil:
@@ -92,10 +108,11 @@ func (j *Judge) note(log *head.Log, key feed.Key, q question, err error) {
 			d.suspect = key
 		}
 	})
-	if m != nil && m.GrewWithin(limit) { // The log is at work, and the silence of one pause is this auditor's own.
-		silence = min(silence, q.Waited) - m.StatedPause()
+	q = q.lasted(err, time.Since(began), limit)
+	if m != nil { // A pause counts only once the log has refused again.
+		silence = min(silence, q.Waited) - m.Waiting()
 	}
-	q, withheld := q.after(err, q.sinceLast(), silence, limit)
+	q, withheld := q.after(err, gap, silence, limit)
 	q.Last = clock.Now().UnixMilli()
 	j.deciding.Lock()
 	open := j.IsOpen(key)
@@ -128,7 +145,7 @@ func (j *Judge) pressSuspect(ctx context.Context, log *head.Log) {
 	if q := decodeQuestion(value); !open || placed || !j.leads(home.SpotOf(log.ID(), entry.SizeOf(key))) {
 		j.with(log.ID(), func(d *docket) { d.suspect = feed.Key{} })
 	} else if q.isDue() {
-		j.note(log, key, q, ask(ctx, key))
+		j.put(ctx, log, key, q, ask)
 	}
 }
 

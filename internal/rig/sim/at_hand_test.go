@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"keelstone.example/treepollen/internal/machine/host"
-	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/rig/sim"
 	"keelstone.example/treepollen/internal/rig/simlog"
 	"keelstone.example/treepollen/internal/shared/api"
@@ -101,11 +100,9 @@ func TestOneLongPauseGetsNoGrowingLogReported(t *testing.T) {
 
 func TestOneLongPauseGetsNoIdleLogReported(t *testing.T) {
 	simulate(t, func(t *testing.T) {
-		var symptom error
 		if isReportedForOnePause(t, 0) {
-			symptom = errors.New("the log is reported as withholding")
+			t.Error("the log is reported as withholding")
 		}
-		knownbug.Expect(t, "K351", symptom)
 	})
 }
 
@@ -163,15 +160,13 @@ func TestOneLongPauseThatAlsoStopsPollsGetsNoGrowingLogReported(t *testing.T) {
 			})()
 		}).startBusy()
 		w.mustGive(w.relays[0], signOld(log.Branch, 5001))
-		var symptom error
 		for range 40 {
 			log.Grow(1)
 			time.Sleep(3 * time.Second)
 			if slices.ContainsFunc(w.auditors, func(name string) bool { return w.logStatus(name).Withholding }) {
-				symptom = errors.New("the log is reported as withholding")
+				t.Fatal("the log is reported as withholding")
 			}
 		}
-		knownbug.Expect(t, "K351", symptom)
 	})
 }
 

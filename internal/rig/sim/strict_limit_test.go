@@ -89,6 +89,6 @@ func TestALogThatRefusesSomeRequestsSeldomShowsAPollError(t *testing.T) {
 		if failed > samples/4 {
 			symptom = fmt.Errorf("%d of %d samples of the status have a poll_error", failed, samples)
 		}
-		knownbug.Expect(t, "K288", symptom)
+		knownbug.Allow(t, "K288", symptom)
 	})
 }

@@ -15,6 +15,8 @@ import (
 const (
 	// A log that only ever asks for pauses is stalled after this many times the directory's Withholding.
 	throttlePatience = 6
+	// Polls that are only throttled show an error once no head has come for so long.
+	quietPause = time.Minute
 	// A stall is stored this many times in each Withholding.
 	stallSaves = 10
 )
@@ -56,9 +58,12 @@ func (m *Mirror) Health() Health {
 	if m.set.options.Auditor && (!listed || !m.set.polls(log)) {
 		return Health{LastPoll: m.health.LastPoll}
 	}
-	health := m.health
-	if m.stall.Size > m.branch.size() && (m.stall.Failed || m.stall.Lasted >= throttlePatience*m.set.timing().Withholding) {
-		health.StalledSince = clock.Now().Add(-m.stall.Lasted)
+	health, lasted := m.health, m.stall.Lasted
+	if health.Throttled { // A pause counts only once the log has refused again.
+		lasted = max(lasted-m.client.Waiting(), 0)
+	}
+	if m.stall.Size > m.branch.size() && (m.stall.Failed || lasted >= throttlePatience*m.set.timing().Withholding) {
+		health.StalledSince = clock.Now().Add(-lasted)
 	}
 	return health
 }
@@ -127,7 +132,8 @@ func (p *poller) report(ctx context.Context, polled head.Head, err error) {
 			p.current = now
 		}
 	}
-	if err != nil {
+	isPause := polled.IsZero() && p.health.Throttled && clock.Now().Sub(p.health.LastPoll) < quietPause
+	if err != nil && !isPause {
 		p.health.Err = err.Error()
 		p.logger.Debug("poll failed", "err", err)
 	}

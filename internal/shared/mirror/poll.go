@@ -15,6 +15,8 @@ const (
 	waitingHeads = 32
 	// maxBackoff is the longest pause that failures add between requests.
 	maxBackoff = 5 * time.Minute
+	// hashesWait is how long a polled head, which may be a fork, waits for its hashes before OnPoll gets it.
+	hashesWait = 10 * time.Second
 	// slowPoll is how long a poll may take and still tell when the log had its size.
 	slowPoll = 20 * time.Second
 )
@@ -145,7 +147,9 @@ func (p *poller) poll(ctx context.Context, log *head.Log) {
 		p.hashes.note(p.openTip(ctx, log, polled) != nil)
 	}
 	if behind && (p.hashes.left() == 0 || p.stallIsDue()) {
+		late := time.AfterFunc(hashesWait, func() { p.passOn(ctx, polled) })
 		p.unlinked = p.follow(source.Urgent(ctx), log, polled)
+		late.Stop()
 		p.hashes.note(unserved(p.unlinked) && !source.IsThrottled(p.unlinked) && p.reached() == size)
 	}
 	if behind {
@@ -269,7 +273,7 @@ func (p *poller) advance(ctx context.Context, log *head.Log, h head.Head) error 
 		// The usual few tiles are there before the tip shows. Others can wait.
 		if source.HasTiles(log) {
 			p.copyFromFirst(ctx, grown)
-			p.fill(ctx, log, grown)
+			p.fill(ctx, log, grown, true)
 		}
 		if p.lacks(grown) {
 			p.unfilled.Raise()

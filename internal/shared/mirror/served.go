@@ -104,17 +104,10 @@ func (m *Mirror) IsRationed() bool {
 	return listed && m.source(log).PollGap() > m.set.timing().Poll
 }
 
-// GrewWithin reports whether the log has shown this auditor's polls a larger size in that time.
-func (m *Mirror) GrewWithin(d time.Duration) bool {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	return time.Since(m.served.grew) < d
-}
-
-// StatedPause is the length of the pause that the log asked for last.
-func (m *Mirror) StatedPause() time.Duration {
+// Waiting is how long this auditor has kept to the pause that the log asked for last.
+func (m *Mirror) Waiting() time.Duration {
 	if log, listed := m.log(); listed {
-		return m.source(log).StatedPause()
+		return m.source(log).Waiting()
 	}
 	return 0
 }

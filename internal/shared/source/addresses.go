@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -17,8 +18,28 @@ type address struct {
 	prefix  string
 	pace    pace
 	denials denials
+	// pollsSlowly is set if the next poll is to wait longer than usual.
+	pollsSlowly atomic.Bool
 
 	restsUntil time.Time // under the lock of addresses
+}
+
+// patience is how long an answer may take to begin. Polls soon give up on a dead connection, and only
+// every other one waits long enough to find out that the log is just slow.
+func (at *address) patience(isPoll bool) time.Duration {
+	switch {
+	case !isPoll:
+		return hashesTimeout
+	case at.pollsSlowly.Load():
+		return 3 * requestTimeout
+	}
+	return requestTimeout
+}
+
+func (at *address) noteDelay(isPoll bool, took time.Duration, isSilent bool) {
+	if isPoll {
+		at.pollsSlowly.Store(took > requestTimeout/2 && (!isSilent || !at.pollsSlowly.Load()))
+	}
 }
 
 // addresses gives polls to each address in turn, so that one which is stale cannot hold a node back.
@@ -86,10 +107,11 @@ func (s *server) get(ctx context.Context, r request, accept func(answer) error) 
 	if s.all[0].prefix == "" {
 		return errNoURL
 	}
-	isPoll := r.retries == &s.headRetries
-	for _, r.at = range s.inOrder(isPoll) {
+	ctx, cancel := context.WithTimeout(ctx, callLimit)
+	defer cancel()
+	for _, r.at = range s.inOrder(r.isPoll) {
 		err := s.getAt(ctx, r, accept)
-		if s.note(r.at, isPoll, err); err == nil || ctx.Err() != nil {
+		if s.note(r.at, r.isPoll, err); err == nil || ctx.Err() != nil {
 			return err
 		}
 		// A log that asks for a pause is not blamed, and what is missing is looked for under other names.

@@ -2,6 +2,7 @@ package source
 
 import (
 	"context"
+	"errors"
 	"net"
 	"net/http"
 	"net/netip"
@@ -10,9 +11,14 @@ import (
 	"time"
 )
 
-// Many logs may share a host, and an auditor has dozens of questions open with
-// one. Each request that finds no idle connection costs the log a handshake.
-const maxIdlePerHost = 512
+const (
+	// Many logs may share a host, and an auditor has dozens of questions open with
+	// one. Each request that finds no idle connection costs the log a handshake.
+	maxIdlePerHost = 512
+	// A balancer ties a connection to one back end, which may go stale. So a host's
+	// connections are all replaced after poolLife, or sooner if a request fails.
+	poolLife, failedPoolLife = 5 * time.Minute, 5 * time.Second
+)
 
 // ClientOptions says how a node appears to logs.
 type ClientOptions struct {
@@ -44,35 +50,75 @@ type network struct {
 	proxy  func(*http.Request) (*url.URL, error)
 }
 
-// transport keeps the connections that redirects may use apart from those to the
-// logs' own URLs. A pooled connection is not dialled, and so not checked, again.
+// transport has a pool of connections for each host. It keeps those that redirects may use apart from
+// those to the logs' own URLs: a pooled connection is not dialled, and so not checked, again.
 type transport struct {
 	network
-	userAgent  func() string
-	direct     *http.Transport
-	redirected map[reach]*http.Transport
+	userAgent func() string
+
+	mu    sync.Mutex
+	pools map[poolKey]*pool
+}
+
+type poolKey struct {
+	host string
+	// isChecked is set if the connections may lead only within allowed.
+	isChecked bool
+	allowed   reach
+}
+
+type pool struct {
+	*http.Transport
+	made time.Time
 }
 
 func newTransport(n network, userAgent func() string) *transport {
-	t := &transport{network: n, userAgent: userAgent, direct: newPool(n.dial), redirected: map[reach]*http.Transport{}}
-	t.direct.Proxy = n.proxy
-	for _, r := range []reach{publicOnly, localToo} {
-		t.redirected[r] = newPool(n.dialWithin(r))
-	}
-	return t
+	return &transport{network: n, userAgent: userAgent, pools: map[poolKey]*pool{}}
 }
 
-func newPool(dial dialFunc) *http.Transport {
-	return &http.Transport{
-		DialContext:            dial,
+func (t *transport) poolFor(key poolKey) *pool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if p := t.pools[key]; p != nil {
+		return p
+	}
+	p := &pool{made: time.Now(), Transport: &http.Transport{
+		DialContext:            t.dial,
+		Proxy:                  t.proxy,
 		ForceAttemptHTTP2:      true,
 		MaxIdleConnsPerHost:    maxIdlePerHost,
-		MaxIdleConns:           2 * maxIdlePerHost,
 		IdleConnTimeout:        90 * time.Second,
 		TLSHandshakeTimeout:    10 * time.Second,
 		MaxResponseHeaderBytes: 32 << 10,
 		HTTP2:                  &http.HTTP2Config{SendPingTimeout: requestTimeout},
+	}}
+	if key.isChecked {
+		p.DialContext, p.Proxy = t.dialWithin(key.allowed), nil
 	}
+	t.pools[key] = p
+	time.AfterFunc(poolLife, func() { t.retire(key, p) })
+	return p
+}
+
+// retire lets the requests that are under way finish.
+func (t *transport) retire(key poolKey, p *pool) {
+	t.mu.Lock()
+	if t.pools[key] == p {
+		delete(t.pools, key)
+	}
+	t.mu.Unlock()
+	p.CloseIdleConnections()
+}
+
+func (t *transport) send(key poolKey, r *http.Request) (*http.Response, error) {
+	p := t.poolFor(key)
+	response, err := p.RoundTrip(r)
+	hasFailed := err != nil && errors.Is(context.Cause(r.Context()), errSilent) ||
+		err == nil && response.StatusCode >= http.StatusBadRequest && response.StatusCode != http.StatusTooManyRequests
+	if hasFailed && time.Since(p.made) >= failedPoolLife {
+		t.retire(key, p)
+	}
+	return response, err
 }
 
 func (t *transport) RoundTrip(r *http.Request) (*http.Response, error) {
@@ -82,21 +128,22 @@ func (t *transport) RoundTrip(r *http.Request) (*http.Response, error) {
 	}
 	allowed, left := reachOf(r)
 	if !left {
-		return t.direct.RoundTrip(r)
+		return t.send(poolKey{host: r.URL.Host}, r)
 	}
 	if proxy, err := t.proxy(r); err == nil && proxy == nil {
-		return t.redirected[allowed].RoundTrip(r)
+		return t.send(poolKey{r.URL.Host, true, allowed}, r)
 	}
 	// A proxy looks the name up for itself, so this check is the best that can be done.
 	if _, err := t.resolveWithin(r.Context(), allowed, r.URL.Hostname()); err != nil {
 		return nil, err
 	}
-	return t.direct.RoundTrip(r)
+	return t.send(poolKey{host: r.URL.Host}, r)
 }
 
 func (t *transport) CloseIdleConnections() {
-	t.direct.CloseIdleConnections()
-	for _, pool := range t.redirected {
-		pool.CloseIdleConnections()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, p := range t.pools {
+		p.CloseIdleConnections()
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"time"
 )
 
 // FrontEnds is how many requests in a row it may take to reach a log's freshest front end.
@@ -43,9 +44,10 @@ func isDenied(err error) bool {
 // sendToAnyFront may repeat a denied request for hashes at once. Front ends that answer
 // in turn could else give each poll to the fresh one, and its proof to the stale one.
 func (s *server) sendToAnyFront(ctx context.Context, r request) (answer, error) {
+	began := time.Now()
 	a, err := s.sendInTurn(ctx, r)
-	repeats := r.retries == &s.hashRetries && isDenied(err) && r.at.denials.add(r.path)
-	for asked := 1; repeats && asked < FrontEnds && isDenied(err); asked++ {
+	repeats := !r.isPoll && isDenied(err) && r.at.denials.add(r.path)
+	for asked := 1; repeats && asked < FrontEnds && isDenied(err) && time.Since(began) < requestTimeout; asked++ {
 		a, err = s.sendInTurn(ctx, r)
 	}
 	if err == nil {

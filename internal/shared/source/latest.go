@@ -26,7 +26,7 @@ func (s *Source) Latest(ctx context.Context, logs *head.Logs) (latest head.Head,
 		log = s.log
 	}
 	path, open := latestRoute(log, logs)
-	r := request{path: path, limit: head.MaxRawSize, retries: &s.server.headRetries}
+	r := request{path: path, limit: head.MaxRawSize, isPoll: true}
 	last := s.last.Load()
 	known := last != nil && last.logs == logs
 	if known && len(s.server.all) == 1 { // One server's validators mean nothing to another.
@@ -61,7 +61,7 @@ func (s *Source) Latest(ctx context.Context, logs *head.Logs) (latest head.Head,
 // ReadLatest gives read the answer that Latest would open, and like Latest asks again if that fails.
 func (s *Source) ReadLatest(ctx context.Context, read func(body []byte) error) error {
 	path, _ := latestRoute(s.log, nil)
-	return s.server.get(Urgent(ctx), request{path: path, limit: head.MaxRawSize, retries: &s.server.headRetries}, func(a answer) error {
+	return s.server.get(Urgent(ctx), request{path: path, limit: head.MaxRawSize, isPoll: true}, func(a answer) error {
 		return read(a.body)
 	})
 }

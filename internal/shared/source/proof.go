@@ -20,6 +20,8 @@ var errWrongProof = errors.New("the proof does not lead to the signed root")
 func isPowerOfTwo(n int64) bool { return bits.OnesCount64(uint64(n)) == 1 }
 
 func (s *Source) linkByProof(ctx context.Context, claim, to head.Tree) (l link, err error) {
+	ctx, cancel := context.WithTimeout(Question(ctx), callLimit)
+	defer cancel()
 	err = s.unlessPruned(0, claim.N+1, func() error {
 		if l, err = s.linkByConsistency(ctx, claim, to); !isMissing(err) || s.log.API != head.APIRFC6962 {
 			return err

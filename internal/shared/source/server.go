@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"math/rand/v2"
 	"net/http"
 	"sync"
 	"time"
@@ -17,13 +16,21 @@ import (
 )
 
 const (
+	// requestTimeout is how long a poll waits for its answer. Each progressBytes of an answer earn as much again.
 	requestTimeout = 15 * time.Second
+	progressBytes  = 1 << 10
+	// hashesTimeout is how long a tile or a proof may take to begin. Common gateways give up then too.
+	hashesTimeout = time.Minute
+	// callLimit ends a call that a log draws out with answers that lead nowhere. It could else never be reported.
+	callLimit = 5 * time.Minute
 	// tileBytes is the room made at once for a body, if that is longer or of unknown length.
 	tileBytes = 8 << 10
 	// One resource is requested up to attempts times, at doubling distances.
 	attempts   = 6
 	firstRetry = 20 * time.Millisecond
 )
+
+var errSilent = fmt.Errorf("the log does not answer: %w", context.DeadlineExceeded)
 
 // statusError is an answer other than 200 that asks for no pause.
 type statusError int
@@ -34,7 +41,7 @@ func (e statusError) Error() string { return fmt.Sprintf("HTTP status %d", int(e
 // say that with 403 or 400 as well as 404.
 func isMissing(err error) bool {
 	status, ok := errors.AsType[statusError](err)
-	return ok && (status/100 == 4 || status == http.StatusNotImplemented)
+	return ok && (status/100 == 4 && status != http.StatusRequestTimeout || status == http.StatusNotImplemented)
 }
 
 // server makes bounded, polite requests to one log.
@@ -50,7 +57,7 @@ type request struct {
 	path       string
 	limit      int64 // of the body
 	conditions http.Header
-	retries    *retryBudget
+	isPoll     bool
 }
 
 type answer struct {
@@ -68,14 +75,18 @@ func newServer(urls []string, client *http.Client) *server {
 
 // getHashes is get for a tile or a proof.
 func (s *server) getHashes(ctx context.Context, path string, limit int64, accept func(body []byte) error) error {
-	return s.get(ctx, request{path: path, limit: limit, retries: &s.hashRetries}, func(a answer) error { return accept(a.body) })
+	return s.get(ctx, request{path: path, limit: limit}, func(a answer) error { return accept(a.body) })
 }
 
 // getAt fetches r from one address until accept takes the answer. It tries again after a short
 // pause, and after a body that makes no sense, but not after other failures.
 func (s *server) getAt(ctx context.Context, r request, accept func(answer) error) (err error) {
+	retries := &s.hashRetries
+	if r.isPoll {
+		retries = &s.headRetries
+	}
 	for attempt := range attempts {
-		if attempt > 0 && (!r.retries.spend() || !clock.Sleep(ctx, firstRetry<<(attempt-1))) {
+		if attempt > 0 && (!retries.spend() || !clock.Sleep(ctx, firstRetry<<(attempt-1))) {
 			break
 		}
 		var a answer
@@ -83,7 +94,7 @@ func (s *server) getAt(ctx context.Context, r request, accept func(answer) error
 			break
 		}
 		if err = accept(a); err == nil {
-			r.retries.earn()
+			retries.earn()
 			return nil
 		}
 		if IsThrottled(err) { // accept has asked something else
@@ -95,11 +106,7 @@ func (s *server) getAt(ctx context.Context, r request, accept func(answer) error
 
 func (s *server) sendInTurn(ctx context.Context, r request) (answer, error) {
 	for attempt := range attempts {
-		// A poll then gets one request, as a healthy one does. Its moment is random, or it could always lose to another auditor's.
-		if r.retries == &s.headRetries && r.at.pace.isRebuffed() && (attempt > 0 || !clock.Sleep(ctx, rand.N(time.Second))) {
-			break
-		}
-		turn, err := r.at.pace.await(ctx)
+		turn, err := r.at.pace.await(ctx, r.path)
 		if attempt > 0 && IsThrottled(err) {
 			break
 		} else if err != nil {
@@ -109,11 +116,13 @@ func (s *server) sendInTurn(ctx context.Context, r request) (answer, error) {
 		if err != nil {
 			return answer{}, err
 		}
-		if pause, refused := asksForPause(status, a.header); refused {
-			r.at.pace.refused(turn, pause)
+		if no, isRefusal := refusalOf(status, a.header); !isRefusal {
+			r.at.pace.served(turn, r)
+		} else if ruling := r.at.pace.refused(turn, r, no); ruling == repeat {
 			continue
+		} else if ruling == turnedAway {
+			break
 		}
-		r.at.pace.served()
 		switch a.unchanged = status == http.StatusNotModified && len(r.conditions) > 0; {
 		case status != http.StatusOK && !a.unchanged:
 			return answer{}, statusError(status)
@@ -125,24 +134,56 @@ func (s *server) sendInTurn(ctx context.Context, r request) (answer, error) {
 	return answer{}, errTurnedAway
 }
 
+// send gives up on an answer that does not begin, or that stops making progress.
 func (s *server) send(ctx context.Context, r request) (status int, a answer, err error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
+	began, patience := time.Now(), r.at.patience(r.isPoll)
+	defer timing.Log.Since(began)
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	deadline := time.AfterFunc(patience, func() { cancel(errSilent) })
+	defer deadline.Stop()
+	defer func() {
+		isSilent := err != nil && errors.Is(context.Cause(ctx), errSilent)
+		if isSilent {
+			err = errSilent
+		}
+		r.at.noteDelay(r.isPoll, time.Since(began), isSilent)
+	}()
+
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, r.at.prefix+"/"+r.path, nil)
 	if err != nil {
 		return 0, answer{}, err
 	}
 	maps.Copy(request.Header, r.conditions)
-	defer timing.Log.Since(time.Now())
 	response, err := s.client.Do(request)
 	if err != nil {
 		return 0, answer{}, err
 	}
 	defer response.Body.Close()
-	// Reading error pages too keeps the connection reusable.
+	if response.StatusCode != http.StatusOK {
+		// The body may be mislabelled, or never come. It is read only to keep the connection reusable.
+		deadline.Reset(time.Second)
+		_, _ = io.CopyN(io.Discard, response.Body, tileBytes)
+		return response.StatusCode, answer{header: response.Header}, nil
+	}
 	body := bytes.NewBuffer(make([]byte, 0, min(uint64(response.ContentLength), tileBytes)+bytes.MinRead))
-	_, err = body.ReadFrom(io.LimitReader(response.Body, r.limit+1))
+	_, err = body.ReadFrom(progress{io.LimitReader(response.Body, r.limit+1), func(n int) {
+		patience += time.Duration(n) * requestTimeout / progressBytes
+		deadline.Reset(patience - time.Since(began))
+	}})
 	return response.StatusCode, answer{body: body.Bytes(), header: response.Header}, err
+}
+
+// progress tells of the bytes that are read.
+type progress struct {
+	io.Reader
+	tell func(n int)
+}
+
+func (p progress) Read(into []byte) (int, error) {
+	n, err := p.Reader.Read(into)
+	p.tell(n)
+	return n, err
 }
 
 // retryBudget lets good answers pay for the retries of senseless ones. A flaky

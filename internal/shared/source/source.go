@@ -81,12 +81,16 @@ func At(log *head.Log, client *http.Client, urls ...string) *Source {
 // need not wait for it: they fail at once during a pause of their own.
 func (s *Source) PausedUntil() time.Time { return s.server.inUse().pace.pausedUntil() }
 
-// StatedPause is the length of that pause, if the log gave one. Of several addresses, the longest counts.
-func (s *Source) StatedPause() (pause time.Duration) {
+// Waiting is how long this node has kept to the pause that the log asked for last. That time says nothing of the log.
+func (s *Source) Waiting() time.Duration {
+	var last time.Time
 	for _, at := range s.server.all {
-		pause = max(pause, at.pace.statedPause())
+		last = later(last, at.pace.refusedAt())
 	}
-	return pause
+	if last.IsZero() {
+		return 0
+	}
+	return time.Since(last)
 }
 
 // PollGap is the least pause between polls that leaves room for questions under the log's rate limit.
@@ -112,7 +116,7 @@ func (s *Source) Link(ctx context.Context, claim, to head.Tree) (head.Tree, head
 	case !s.hasURL:
 		return head.Tree{}, nil, errNoURL
 	default:
-		l, err := s.linkByProof(asQuestion(ctx), claim, to)
+		l, err := s.linkByProof(ctx, claim, to)
 		return l.from, l.proof, err
 	}
 }

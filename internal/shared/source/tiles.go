@@ -53,6 +53,12 @@ func (s *Source) ProofTiles(ctx context.Context, size int64, to head.Tree) (Tile
 	return tiles, err
 }
 
+// FullTile returns the hashes of one finished tile. Unlike everything else from
+// a Source they are not verified: the caller must know what they add up to.
+func (s *Source) FullTile(ctx context.Context, level int, index int64) ([]byte, error) {
+	return s.fetchTile(Question(ctx), tlog.Tile{H: TileHeight, L: level, N: index, W: TileWidth})
+}
+
 func (s *Source) linkByTiles(ctx context.Context, size int64, to head.Tree) (link, Tiles, error) {
 	l := link{from: head.Tree{N: size}}
 	tiles, err := s.readTiles(ctx, to, func(hashes tlog.HashReader) (err error) {
@@ -78,7 +84,8 @@ func (s *Source) linkByTiles(ctx context.Context, size int64, to head.Tree) (lin
 
 // readTiles lets read take hashes from tree, and returns the tiles that it took.
 func (s *Source) readTiles(ctx context.Context, tree head.Tree, read func(tlog.HashReader) error) (Tiles, error) {
-	ctx = asQuestion(ctx)
+	ctx, cancel := context.WithTimeout(Question(ctx), callLimit)
+	defer cancel()
 	for fresh := false; ; fresh = true {
 		reader := &tileReader{ctx: ctx, source: s, verified: Tiles{}, fresh: fresh}
 		err := read(tlog.TileHashReader(tree, reader))
