@@ -213,8 +213,8 @@ type link struct {
 type cause struct{ life, duty, owed, doubts uint64 }
 
 func (n *link) run(ctx context.Context) {
-	var called clock.Signal
-	n.peers.with(n.name, func(a *acquaintance) { called = a.called })
+	var called, offered clock.Signal
+	n.peers.with(n.name, func(a *acquaintance) { called, offered = a.called, a.offered })
 	for pause := firstPause; ctx.Err() == nil; {
 		err := n.visit(ctx)
 		if ctx.Err() != nil {
@@ -241,6 +241,9 @@ func (n *link) run(ctx context.Context) {
 		case <-called:
 			pause = firstPause
 			clock.Sleep(ctx, firstPause-time.Since(visited))
+		case <-offered: // Two nodes that each hand back the other's records wake each other with every visit.
+			pause = min(pause, probePause/2)
+			clock.Sleep(ctx, min(wait, probePause)-time.Since(visited))
 		case <-time.After(wait):
 		case <-ctx.Done():
 		}

@@ -53,16 +53,16 @@ type acquaintance struct {
 	answered     time.Time
 	// levelAt is when this node last had no cause to compare with it.
 	levelAt time.Time
-	// greeted is the state in its last greeting. called wakes its link.
-	greeted uint64
-	called  clock.Signal
+	// greeted is the state in its last greeting. called wakes its link, and offered does so for the records that it hands back.
+	greeted         uint64
+	called, offered clock.Signal
 }
 
 func (p *peers) with(name string, use func(a *acquaintance)) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.known[name] == nil {
-		p.known[name] = &acquaintance{name: name, called: clock.NewSignal()}
+		p.known[name] = &acquaintance{name: name, called: clock.NewSignal(), offered: clock.NewSignal()}
 	}
 	use(p.known[name])
 }

@@ -172,7 +172,7 @@ func (k *Holder) servePull(ctx context.Context, from string, request replica.Req
 		isGuest = request.Compare != nil && k.replica.IsGuest(from)
 	})
 	if isGuest {
-		k.peers.with(from, func(a *acquaintance) { a.called.Raise() })
+		k.peers.with(from, func(a *acquaintance) { a.offered.Raise() })
 		k.peers.stirred.Raise()
 	}
 	if request.Compare != nil && request.Compare.Leaving {
