@@ -81,6 +81,8 @@ type docket struct {
 	lastPoll       head.Head
 	uncoveredSince time.Time
 	fromPolls      int
+	// servedElsewhere is the largest size that another auditor's poll has brought.
+	servedElsewhere int64
 	// answered is when the log last answered a question.
 	answered time.Time
 	// soughtInVain is set if the last search for other links, after a failed question, got none.

@@ -35,6 +35,17 @@ func (j *Judge) Polled(h head.Head) {
 	j.publishPolled(h)
 }
 
+// Served returns the largest size that a log is known to have served to any auditor, and the time from one auditor's poll to the next one's.
+func (j *Judge) Served(log head.LogID) (size int64, every time.Duration) {
+	j.with(log, func(d *docket) { size = max(d.servedElsewhere, d.largestPoll.Tree.N) })
+	d, m := j.env.Directory.Get(), j.Mirrors.Of(log)
+	every = d.Timing().Poll
+	if m != nil && m.Interval() <= every && !j.OverBudget(log) { // Else the turns are uneven, or few polls are published.
+		return size, every / time.Duration(max(len(d.Auditors()), 1))
+	}
+	return size, time.Hour
+}
+
 // placedPolls returns the heads of earlier polls that have come onto the branch since, and keeps h if it may yet.
 // A url that lags behind witness calls serves the hashes that link a head to the tip only with a later head.
 func (j *Judge) placedPolls(h head.Head) (placed []head.Head) {

@@ -35,6 +35,7 @@ func (j *Judge) Take(news ledger.News) {
 		}
 		if m := j.Mirrors.Of(p.Head.LogID()); m != nil && p.Polled {
 			m.Expect(p.Head.Size())
+			j.with(p.Head.LogID(), func(d *docket) { d.servedElsewhere = max(d.servedElsewhere, p.Head.Size()) })
 		}
 	}
 	for _, p := range news.Refused {

@@ -127,6 +127,7 @@ func (q *inquiries) tick(isBulk bool) (overdue []*inquiry) {
 		if !isBehind {
 			l.returnCredit()
 		}
+		l.notePolls(q.judge.Served(log))
 		overdue = append(overdue, l.giveUp(q.now, isBulk, part)...)
 		if l.isIdle() {
 			delete(q.lines, log)

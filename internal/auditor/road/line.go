@@ -16,6 +16,8 @@ const (
 	tick = 50 * time.Millisecond
 	// pollTime is how long a head that is ahead of the tip waits for a poll.
 	pollTime = ticks(700 * time.Millisecond / tick)
+	// newsTime is how long the word of another auditor's poll takes, beyond the head's own way up.
+	newsTime = 250 * time.Millisecond
 	// silentTime is how long a head waits for a log that answers no question.
 	silentTime = ticks(2 * time.Second / tick)
 	// turnTime is how long it waits for one that answers others. With bulkPause it stays under the time after which a relay offers the head again.
@@ -62,6 +64,9 @@ type line struct {
 	asking       int
 	// heard is when the log last answered a question, or was asked after a time with none open.
 	heard ticks
+	// served is the largest size that any auditor has polled. A larger head waits spared ticks less: some poll would have shown it by then.
+	served int64
+	spared ticks
 	// lately counts the heads that have left unresolved, less promptRate for each bulk.
 	lately int
 
@@ -124,12 +129,17 @@ func (l *line) leave(i *inquiry) {
 	close(i.left)
 }
 
+// notePolls takes the largest size that the log has served, and the time between two auditors' turns.
+func (l *line) notePolls(served int64, every time.Duration) {
+	l.served, l.spared = served, max(pollTime-ticks((every+newsTime)/tick), 0)
+}
+
 func (l *line) isOverdue(i *inquiry, now ticks) bool {
 	switch waited := now - i.came; i.step {
 	case conclude:
 		return true
 	case awaitPoll:
-		return waited >= pollTime
+		return waited >= pollTime || i.head.Size() > l.served && waited >= pollTime-l.spared
 	default:
 		return waited >= turnTime || waited >= silentTime && now-l.heard >= silentTime
 	}

@@ -2,6 +2,7 @@ package road
 
 import (
 	"testing"
+	"time"
 
 	"keelstone.example/treepollen/head"
 )
@@ -109,5 +110,24 @@ func TestAFloodOfUnresolvedHeadsGoesInBulkAndATrickleAtOnce(t *testing.T) {
 	}
 	if play(promptBurst/promptRate+1, func() int { return 0 }); !l.isIdle() {
 		t.Errorf("the line stays: %+v", l)
+	}
+}
+
+func TestAHeadAheadOfEveryAuditorsPollsWaitsLessAmongManyAuditors(t *testing.T) {
+	for name, c := range map[string]struct {
+		served int64
+		every  time.Duration
+		want   ticks
+	}{
+		"80 auditors":         {-1, 25 * time.Millisecond, 5},
+		"3 auditors":          {-1, 667 * time.Millisecond, pollTime},
+		"another one has it":  {0, 25 * time.Millisecond, pollTime},
+		"turns are not known": {-1, time.Hour, pollTime},
+	} {
+		l := newLine()
+		l.enter(1, awaitPoll, 0)
+		if at, _ := firstToGo(l, func(ticks) { l.notePolls(c.served, c.every) }); at != c.want {
+			t.Errorf("%s: it goes at tick %d, want %d", name, at, c.want)
+		}
 	}
 }
