@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/shared/flow"
 )
 
@@ -18,15 +19,15 @@ const (
 	pagedRate = 4096
 	// A share lasts for pagedSeconds at once, and for leastPaged heads.
 	pagedSeconds, leastPaged = 2, 32
-	// lookUpsAtOnce keeps the wait of a sender's first head short.
-	lookUpsAtOnce = 32
+	// lookUpRest follows each lookUpsAtOnce of a sender's heads, which bounds its part of a core.
+	lookUpsAtOnce, lookUpRest = 32, 4 * time.Millisecond
 )
 
 // Almanac is the heads that a relay has in pages on its branch.
 type Almanac interface {
 	// MayHave answers from memory. It is also true of a rival of the same size.
 	MayHave(checkpoint []byte) bool
-	// Has is exact, and takes some milliseconds.
+	// Has is exact, and may take some milliseconds.
 	Has(checkpoints [][]byte) []bool
 }
 
@@ -98,5 +99,8 @@ func (r *Runner) endReplays(ctx context.Context, share *pagedShare) {
 			share.beyond = slices.Delete(share.beyond, 0, len(suspects))
 			more = len(share.beyond) > 0
 		})
+		if more {
+			clock.Sleep(ctx, lookUpRest)
+		}
 	}
 }
