@@ -108,11 +108,14 @@ func (j *Judge) proveAgain(h head.Head) {
 func (j *Judge) doChores(ctx context.Context) {
 	var working sync.WaitGroup
 	defer must.Wait(&working)
-	for clock.AwaitBeat(ctx, chorePause) {
+	for waited := 1; clock.AwaitBeat(ctx, chorePause); waited++ {
 		j.reportExcesses()
 		j.reopenRenewed(&working)
 		j.useSpareMarks()
-		j.sendMarks(ctx, &working)
+		if j.areMarksDue(waited) {
+			waited = 0
+			j.sendMarks(ctx, &working)
+		}
 		j.mu.Lock()
 		resolved, due := j.resolved, 0
 		for due < len(j.doubtful) && time.Since(j.doubtful[due].came) > doubtWait {

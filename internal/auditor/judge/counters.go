@@ -27,6 +27,9 @@ const (
 
 	maxMarks  = 1 << 15
 	readPause = time.Minute
+	// Marks wait a chorePause for each countersInChore auditors, or else in a large network each would make calls of its own.
+	// mostChores of them are well within sentSlack.
+	countersInChore, mostChores = 8, 16
 	// readTries is how many failures in a row show that an auditor is down.
 	readTries = 3
 )
@@ -81,6 +84,14 @@ func (j *Judge) mark(h head.Head, periods []budget.Period, came int64) {
 			j.marks = append(j.marks, budget.Mark{Period: period, Key: entry.HeadKey(h), Form: h.Form(), Came: came})
 		}
 	}
+}
+
+// areMarksDue reports whether the marks are many, or have waited for enough chores.
+func (j *Judge) areMarksDue(waited int) bool {
+	enough := min(len(j.env.Directory.Get().Auditors())/countersInChore, mostChores)
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	return len(j.marks) >= maxMarks/4 || waited >= enough
 }
 
 // sendMarks gives each counter its marks. Those that no counter has taken go again next time.
