@@ -104,5 +104,5 @@ Each epoch's share already stands in for every other renewal, so one call for ea
 - An owner takes custodians that are all slower than 1.5 s for its own slow uplink. After four minutes of that it loses its lease, and its heirs add work.
 - A peer whose first late answer takes over 5 s, with nothing else on the way, is gone until that answer comes.
 - After a simulated overload (`-surge-on long-slices -surge 2x60,0.67x40`), greetings and pulls took 31% of a relay's CPU for the 40 s that were left. Acknowledgements and receipts did not suffer. A trace found no lost holder.
-  Relays were handing back the copies that they had taken for slow ones. By reading, two that each have the other's copies wake each other's link every 50 ms. To allow one such wake-up a second was not tried.
+  Relays were handing back the copies that they had taken for slow ones. By reading, two that each have the other's copies wake each other's link every 50 ms. [One such wake-up a second](the-sparse-road.md#handing-records-back) has since cut most of that.
 - Ten silent seconds still end a connection, by the real clock.

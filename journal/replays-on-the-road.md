@@ -1,0 +1,48 @@
+# Replays on the road
+
+**Problem.** At full size the homes of a mature network got 9,100 heads a second at any load, and honest relays offered about 1,000 of them ([the table](where-the-time-goes.md)).
+The rest were liars' replays of heads that every relay has in its almanac. By the phases' counts, 7,500 a second went through the three attacked relays, 700 straight to auditors, and some hundreds came as made-up estates, which heirs sent up as their own.
+
+## What cannot be done
+
+An honest relay with a new or small disk sends up just such heads, and needs a receipt for each. The busiest would send 3,600 a second. A liar sends 1,000.
+Nothing in an offer tells the two apart, and whatever the honest one could say, the liar could say too. So no rule removes replays. It can only give a liar no more than an honest relay needs.
+
+| Option | Outcome |
+|---|---|
+| The hop answers "this is in a page", and that frees the head | Rejected by reasoning. It is a second kind of receipt, and a lying hop could free a fork with it. A page's digest proves no single head. |
+| The hop refuses a paged head unless the offer says that its relay lacks the page | Rejected by reasoning. It would stop the rig's liars only because they would not say so. |
+| The entry auditor signs at once | Rejected by reasoning. Auditors have the contents, and cannot tell what a page has. The head would be on no three auditors' disks. |
+| The exit adds the page's proof, and the home does not ask the log | Rejected by reasoning. It saves only what a long-running auditor does not pay anyway (below). |
+| Less credit for a sender whose heads are mostly paged | Rejected by reasoning. A fork would wait in that sender's line. |
+| Less credit for an exit that sends far more than the entry's other exits | Rejected by reasoning. Each of the rig's liars sends an auditor about 30 a second, and the floor would have to be higher than that. |
+| **Each link has an even share of paged heads, and the rest are reported lost** | Chosen. An honest relay draws its carriers evenly, so it needs a hundredth of its rate on any link. |
+| **An heir leaves out the heads that its door would answer from a page** | Chosen. They are settled. |
+
+Within the share a head costs a filter in memory. Beyond it the look-up is exact, since a rival of the same size passes that filter. It runs apart from the road's workers, since it may wait for the disk.
+
+## Gain
+
+24 relays and 6 auditors on four cores, with 120 days of pages and 400 hand-ins a second. One liar replays 1,000 heads a second at one relay, whose share for it is 171 at this size.
+One run each. A compiler shared the cores with the first, so compare the counts and not the times.
+
+| Each second | Before | After |
+|---|---|---|
+| Heads that the attacked relay carries | 686 | 202 |
+| Offers of honest relays, heirs included | 78 | 9 |
+| Heads that the liar offers to auditors | 205 | 200 |
+| Heads at homes | 820 | 369 |
+| Requests to logs about old ranges, in the whole run | 22,301 | 9,141 |
+
+The first two rows are each change's gain by itself. Sixty relays with their pages did not fit those cores: that run collapsed before any change, and says nothing.
+
+## How much was the rig's
+
+The rig's homes know none of the history. Homes that had run for months would have every hash, and would keep each replayed head for the window.
+In the profile of an auditor in the first run, asking the log, making proofs and taking copies were about a third of its time, so roughly that much of a replay's cost at auditors was the rig's. Frames, checks and receipts are not, and neither is any of its cost at relays.
+
+## Left
+
+- **The gain rests on the liars' aim.** The rig's liars send most of their heads through three relays. One that spread 1,000 a second over all carriers, or sent them all to auditors, would have each carried as before. The rig's liars are unchanged, and they count a refused head as delivered.
+- A replay with other bytes, such as a further signature line, passes the first hop at the cost of a check. That hop passes on the usual form.
+- Replays of heads that are too young for a page are carried.
