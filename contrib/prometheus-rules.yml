@@ -39,6 +39,16 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} reaches fewer than half of its steady peers"}
+      - alert: NodeShortOfCores
+        expr: rate(process_cpu_seconds_total{job="treepollen"}[5m]) > 0.7 * go_sched_gomaxprocs_threads
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} uses over 70% of its cores, so a peak will not fit"}
+      - alert: DiskIsSlow
+        expr: histogram_quantile(0.9, rate(treepollen_phase_seconds_bucket{phase="sync"}[5m])) > 0.2
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "A tenth of the syncs at {{ $labels.instance }} take over 0.2 s"}
       - alert: TooLittleTraffic
         expr: treepollen_quiet == 1
         labels: {severity: warning}
@@ -103,6 +113,21 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} tells clients to retry because its queues are full"}
+      - alert: RelayIsSlow
+        # Clients try another relay when one takes seconds.
+        expr: >-
+          histogram_quantile(0.5, rate(treepollen_phase_seconds_bucket{phase="hand_in"}[5m])) > 0.5
+          or histogram_quantile(0.99, rate(treepollen_phase_seconds_bucket{phase="hand_in"}[5m])) > 2
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} takes over 0.5 s for the usual hand-in, or over 2 s for one in a hundred"}
+      - alert: RelayTurnsClientsAway
+        expr: >-
+          sum by (instance) (rate(treepollen_intake_hand_ins_total{code="503"}[5m]))
+          > sum by (instance) (rate(treepollen_intake_hand_ins_total[5m])) / 20
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} answers over 5% of hand-ins with retry"}
       - alert: RelayOverDiskBudget
         expr: treepollen_store_bytes > 1.1 * treepollen_disk_budget_bytes
         for: 1h

@@ -17,7 +17,7 @@ import (
 )
 
 func metricNames(text string) []string {
-	names := regexp.MustCompile(`treepollen_[a-z_]+`).FindAllString(text, -1)
+	names := regexp.MustCompile(`\b(treepollen|process|go)_[a-z_]+`).FindAllString(text, -1)
 	slices.Sort(names)
 	return slices.Compact(names)
 }
@@ -45,6 +45,9 @@ func TestRulesAndManualNameTheRealMetrics(t *testing.T) {
 		}
 	}
 	for _, name := range served {
+		if !strings.HasPrefix(name, "treepollen_") {
+			continue
+		}
 		if family := name[:strings.LastIndex(name, "_")]; strings.Contains(scraped, "# TYPE "+family+" histogram\n") {
 			name = family // Its buckets, sum and count share one explanation.
 		}

@@ -51,7 +51,7 @@ func TestANodeThatCannotSwitchToItsNewKeySaysSo(t *testing.T) {
 	must.Do(os.Remove(auditor.path(nodedir.KeyFile)))
 	must.Do(os.WriteFile(auditor.path(nodedir.DirectoryFile), second, 0o644))
 	auditor.awaitLog("cannot switch")
-	if _, status := get(entry.URL+"/v1/status", nil); !strings.Contains(status, "cannot switch") {
+	if _, status := get(entry.URL+"/v1/status", nil); !strings.Contains(status, "cannot switch") || !strings.Contains(status, `"on_old_key":true`) {
 		t.Errorf("the status is %s", status)
 	}
 	if code, text := get(entry.URL+"/readyz", nil); code != http.StatusServiceUnavailable || !strings.Contains(text, "cannot switch") {

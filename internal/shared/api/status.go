@@ -14,6 +14,8 @@ type Status struct {
 	Version string `json:"version"`
 	// Problem says, for people, why the node cannot do its job.
 	Problem string `json:"problem,omitempty"`
+	// OnOldKey is set until the node has switched to the new key that the directory lists.
+	OnOldKey bool `json:"on_old_key,omitempty"`
 	// Exposure is what canaries show: at a relay of itself, and at an auditor of the worst relay that is known.
 	Exposure Exposure `json:"exposure,omitzero"`
 	// Refill is set while the node is getting the old heads of its shards.

@@ -24,6 +24,8 @@ func (l *Ledger) Status(ready bool) api.Status {
 		Name: l.env.Self, Version: l.env.Version, Role: string(role), Ready: ready && problem == "" && !l.Feed.Lags(), Problem: problem, Directory: d.Serial(),
 		Logs: []api.LogStatus{}, Peers: []api.PeerStatus{}, Forgers: append([]string{}, l.env.Bans.Forgers()...),
 	}
+	self, _ := d.Node(l.env.Self)
+	status.OnOldKey = self.OldKey != nil && self.OldKey.Equal(l.env.Key.Public())
 	if lag := clock.Lag().Abs(); lag > clock.MaxLag {
 		status.AddProblems("the machine's clock has stepped, which the node follows within half an hour if other machines agree: the two differ by " + lag.Round(time.Minute).String())
 	}
