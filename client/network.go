@@ -123,22 +123,6 @@ func (c *Client) Serial() uint64 {
 	return 0
 }
 
-// CheckAuditors returns an error if the auditors of the directory in use cannot meet Config.Auditors, so that no head would ever be proven.
-func (c *Client) CheckAuditors() error {
-	d := c.current().directory
-	if d == nil || c.config.Auditors == nil {
-		return nil
-	}
-	auditors := map[string]ed25519.PublicKey{}
-	for _, auditor := range d.Auditors() {
-		auditors[auditor.Name] = auditor.Key
-	}
-	if c.config.Auditors.CanBeMetBy(auditors) {
-		return nil
-	}
-	return fmt.Errorf("relays carry only the cosignatures of the auditors in directory %d, and those cannot meet this quorum, so no head can be proven", d.Serial())
-}
-
 // Refresh looks for a newer directory. A round does so too when a relay
 // names one. It asks a relay, and Config.Directory only if none answers,
 // so that no one server sees every client. After an error the old directory stays in use.

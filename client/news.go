@@ -138,13 +138,14 @@ func (r *round) checkWithheld(ctx context.Context) {
 	}
 }
 
-// tellUnproven ends a round. A report names only a few heads, so it also counts for each of its log that auditors cannot judge.
+// tellUnproven ends a round. A report names only a few heads, so it also counts for each of its log that
+// auditors cannot judge, but not in that head's first round, when it may only be young.
 func (r *round) tellUnproven(requireProof bool) error {
 	var all []error
 	for at := range r.outcomes {
 		o := &r.outcomes[at]
 		concerns := func(w report) bool {
-			return w.Origin == o.Head.Origin() && (o.Cause == Unjudged || slices.Contains(w.Sizes, o.Head.Size()))
+			return w.Origin == o.Head.Origin() && (o.Cause == Unjudged && o.Rounds > 1 || slices.Contains(w.Sizes, o.Head.Size()))
 		}
 		switch {
 		case r.proven(at):

@@ -245,10 +245,11 @@ export class Round {
     }
   }
 
-  // A report names only a few heads, so it also counts for each of that log that auditors cannot judge.
+  // A report names only a few heads, so it also counts for each of that log that auditors cannot judge,
+  // but not in that head's first round, when it may only be young.
   markWithheld() {
     for (const outcome of this.outcomes.filter(({ cause }) => cause !== "conflicts")) {
-      const concerns = ({ sizes }) => outcome.cause === "unjudged" || listOf(sizes).includes(Number(outcome.head.size));
+      const concerns = ({ sizes }) => (outcome.cause === "unjudged" && outcome.rounds > 1) || listOf(sizes).includes(Number(outcome.head.size));
       if (this.#reportsOn(outcome).some(concerns)) outcome.cause = "withheld";
     }
   }

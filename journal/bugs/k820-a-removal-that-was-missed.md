@@ -1,6 +1,6 @@
 # K820: a node that missed its removal gave an all-clear for good
 
-**Partly fixed. Found by** an independent test of the operator's tools, on real processes. a584703 has it too.
+**Fixed. Found by** an independent test of the operator's tools, on real processes. a584703 has it too.
 
 **How it showed.** A relay was paused for a few seconds while the keeper removed it. The log then forked and was distrusted. The relay listed no fork and no later directory, and its client's `pollinate` exited 0.
 
@@ -14,4 +14,5 @@
 
 **Two at once.** An independent test of the fix removed two such relays, which went on calling each other. A relay with [no way to an auditor](k883-a-lone-relay-gives-an-all-clear.md) now also counts as removed while its auditors turn it away. `TestRelaysThatReachOnlyEachOtherGiveNoAllClear` (sim) shows it.
 
-**Left.** A relay that missed its removal together with an auditor stays in touch with that one, and does not learn of the removal. Since [K950](k950-cut-off-with-an-auditor.md) its list of forks gives no all-clear, but it still gives pollen, and that auditor confirms evidence. No fix was tried for those. `TestARelayThatMissedItsRemovalWithAnAuditorGivesNoAllClear` (sim) is expected to fail.
+**With an auditor.** A relay that missed its removal together with an auditor stayed in touch with that one, and neither learned of it. Now any node whose [news is old](../bulletins.md)
+counts as removed once an auditor turns it away, which replaces the rule for two at once. `TestARelayThatMissedItsRemovalWithAnAuditorGivesNoAllClear` (sim) shows it.

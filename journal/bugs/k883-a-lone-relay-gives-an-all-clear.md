@@ -1,6 +1,6 @@
 # K883: a relay that reached no auditor listed no forks, as if it knew
 
-**Partly fixed. Found by** an independent test of the clients, on real processes.
+**Fixed. Found by** an independent test of the clients, on real processes.
 
 **How it showed.** A log forked while a relay was cut off. The relay answered `/v1/forks` with an empty list, so its clients with no head to hand in got an all-clear.
 
@@ -14,7 +14,7 @@
 
 **A regression.** An independent test found that `check` took this 503 for a broken site. It now knows the relay's words: `TestTheHandInPassesAtARelayThatReachesNoAuditor` (checkup).
 
-**Left.** An independent test of the fix found that such a relay still proves heads from its old pollen. Their client then asks for no list, and hears of no fork in that round. The second test marks that.
-Withholding the pollen would end all proofs in an outage of the auditors, and was not tried.
+**The rest.** An independent test of the fix found that such a relay still proved heads from its old pollen, whose client then asked for no list.
+[Bulletins](../bulletins.md) have replaced the fix above: the answer to a hand-in now says `partial` too. `TestRelaysThatReachNoAuditorGiveClientsNoAllClear` (clients) shows it.
 
 **Wrong guesses.** The first fix went by the relay's `problem`, which takes over a minute to show. The second went by calls from any peer, so two relays kept each other sure.

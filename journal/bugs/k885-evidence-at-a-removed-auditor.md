@@ -11,5 +11,3 @@
 **Test.** `TestARemovedAuditorDoesNotConfirmEvidence` (sim).
 
 **Cost.** None.
-
-**Left.** An auditor that missed its removal together with a relay does not know of it, and still confirms. That is what is left of [K820](k820-a-removal-that-was-missed.md).

@@ -140,15 +140,20 @@ func TestWhatTheNewsMakesOfARound(t *testing.T) {
 		"the next relay's is fresh":       {7, "stale fresh", "proven"},
 		"the third relay's is fresh":      {7, "stale1 stale2 fresh", "proven"},
 		"an outage costs two requests":    {7, "stale1 stale2 stale3 fresh", "no news"},
-		"held":                            {25, "fresh", "unproven"},
-		"held, and the log is reported":   {25, "report1 report2", "withheld"},
+		"held":                            {25, "fresh", "unproven, unproven"},
+		"held, and the log is reported":   {25, "report1 report2", "unproven, withheld"},
 		"named in the report":             {25, "name-ticketless name2", "withheld"},
 		"named by the only relay":         {25, "name-ticketless", "withheld"},
 		"young, and the log is reported":  {26, "name-ticketless name2", "unproven"},
 		"proven, and the log is reported": {7, "name1 name2", "proven"},
 		"a liar's report":                 {25, "name fresh", "unproven"},
 	} {
-		t.Run(name, func(t *testing.T) { inEachProgram(t, s.job(t, c.size, strings.Fields(c.relays)...), c.want) })
+		t.Run(name, func(t *testing.T) {
+			j := s.job(t, c.size, strings.Fields(c.relays)...)
+			for want := range strings.SplitSeq(c.want, ", ") {
+				inEachProgram(t, j, want)
+			}
+		})
 	}
 }
 
@@ -239,14 +244,18 @@ func TestPollinateRefusesAPolicyThatNoPollenCanMeet(t *testing.T) {
 	s := newSite(t)
 	ours := head.CosignerKey("auditor", nodedir.Public(scriptedAuditor))
 	_, stranger := headtest.NewCosigner("stranger")
+	j, dir := s.job(t, 7, "r"), t.TempDir()
+	logs, policy := filepath.Join(dir, "logs"), filepath.Join(dir, "policy")
+	must.Do(os.WriteFile(logs, must.Get(head.FormatLogs(s.edition.Logs().Configs())), 0o600))
 	for need, want := range map[string]int{"any": 0, "all": 1} {
-		j, policy := s.job(t, 7, "r"), filepath.Join(t.TempDir(), "policy")
 		must.Do(os.WriteFile(policy, fmt.Appendf(nil, "witness a %s\nwitness b %s\ngroup g %s a b\nquorum g\n", ours, stranger, need), 0o600))
-		var out strings.Builder
-		args := []string{"pollinate", "--no-fetch", "--state", j.State, "--keeper", j.Keeper, "--relay", j.Relays[0], "--policy", policy, "-"}
-		status := cli.Main(args, strings.NewReader(j.Note), &out, &out)
-		if asked, _ := s.requests(); status != want || strings.Contains(out.String(), "policy is refused: relays carry only") != (want == 1) || !strings.Contains(asked, "pollinate") {
-			t.Errorf("with %s of them, it exits %d after %q:\n%s", need, status, asked, &out)
+		for _, network := range []string{"--keeper=" + j.Keeper, "--logs=" + logs} {
+			var out strings.Builder
+			args := []string{"pollinate", "--no-fetch", "--state", filepath.Join(t.TempDir(), "state"), network, "--relay", j.Relays[0], "--policy", policy, "-"}
+			status := cli.Main(args, strings.NewReader(j.Note), &out, &out)
+			if asked, _ := s.requests(); status != want || strings.Contains(out.String(), "policy is refused: relays carry only") != (want == 1) || !strings.Contains(asked, "pollinate") {
+				t.Errorf("with %s of them and %s, it exits %d after %q:\n%s", need, network, status, asked, &out)
+			}
 		}
 	}
 }

@@ -104,8 +104,11 @@ func (f *pollinateFlags) run(cmd *cobra.Command, paths []string) error {
 	problems = append(problems, f.addHeads(cmd, c, paths)...)
 	outcomes, err := c.Pollinate(cmd.Context())
 	printOutcomes(cmd.OutOrStdout(), cmd.ErrOrStderr(), outcomes)
-	if err := c.CheckAuditors(); err != nil {
-		problems = append(problems, fmt.Errorf("%s is refused: %w", cmp.Or(f.policy, "--auditor"), err))
+	// With no directory, the check takes a request.
+	if c.Serial() > 0 || slices.ContainsFunc(outcomes, func(o client.Outcome) bool { return o.Cause == client.NoQuorum }) {
+		if err := c.CheckAuditors(cmd.Context()); err != nil {
+			problems = append(problems, fmt.Errorf("%s is refused: %w", cmp.Or(f.policy, "--auditor"), err))
+		}
 	}
 	if n := c.SetAside(); n > 0 {
 		fmt.Fprintf(cmd.ErrOrStderr(), "warning: %d heads in the state file verify under no known key; they stay there\n", n)
