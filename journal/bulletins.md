@@ -51,9 +51,9 @@ Six relays and three auditors, with the program from before and after. Routing r
 ## What failed
 
 - A relay that got its first bulletin then paused as after any page, and for up to a second had no poll open. `TestARelayTakesStandInsAndLetsThemGo` found it.
+- An auditor that woke from a pause counted the replies that had been on their way as heard just now. A reply now dates from its question, plus the longest hold (`TestRepliesThatWaitedOutAPauseAreNoFreshNews`).
 - The first cut on real processes dropped only the callers' packets, so a poll that was already waiting brought the fork into the zone.
 
 ## Left
 
-- A paused auditor that wakes reads the replies that were on their way, and counts them as heard just now. If it was cut off meanwhile, it signs for 30 s too long.
 - Clients of f30f5db8 pass over `partial` in a hand-in's answer.

@@ -124,19 +124,17 @@ func (f *Feed) isOutnumbered() bool { return f.options.Auditor && f.ready.isDone
 
 // lastHeardMost is when this auditor last caught up, heard enough auditors to make a majority, or heard half of its relays.
 func (f *Feed) lastHeardMost() time.Time {
-	majority, ages := (len(SteadyPeers(f.env.Directory.Get(), f.env.Self))+1)/2+1, []time.Duration{0}
+	majority, heard := (len(SteadyPeers(f.env.Directory.Get(), f.env.Self))+1)/2+1, []time.Time{time.Now()}
 	f.mu.Lock()
 	for _, l := range f.links {
-		if !l.LastHeard.IsZero() {
-			ages = append(ages, clock.Now().Sub(l.LastHeard))
-		}
+		heard = append(heard, l.answered)
 	}
 	f.mu.Unlock()
 	f.ready.mu.Lock()
+	defer f.ready.mu.Unlock()
 	times := []time.Time{f.ready.confirmed, f.ready.relaysHeard}
-	f.ready.mu.Unlock()
-	if slices.Sort(ages); len(ages) >= majority {
-		times = append(times, time.Now().Add(-ages[majority-1]))
+	if slices.SortFunc(heard, time.Time.Compare); len(heard) >= majority {
+		times = append(times, heard[len(heard)-majority])
 	}
 	return slices.MaxFunc(times, time.Time.Compare)
 }

@@ -39,6 +39,8 @@ type link struct {
 	// failing is since when it has not been connected. tried is set by the first outcome.
 	failing time.Time
 	tried   bool
+	// answered is when its last page was made. A node that was paused reads that much later.
+	answered time.Time
 	// brought is when it last had blocks to give.
 	brought time.Time
 	// unheard is its Page.Unheard, as of rolled.
@@ -188,6 +190,7 @@ func (f *Feed) poll(ctx context.Context, name string, lane Lane, l *link) error 
 		f.mu.Lock()
 		l.Health, l.ready, l.level, l.tried = Health{Connected: true, LastHeard: clock.Now()}, page.Standing.Ready, level, true
 		l.timedOut, l.turnedAway = false, false
+		l.answered = page.asked.Add(min(time.Since(page.asked), holdTime+minHold))
 		if len(page.Blocks) > 0 {
 			l.brought = l.LastHeard
 		}
@@ -213,7 +216,7 @@ func (f *Feed) poll(ctx context.Context, name string, lane Lane, l *link) error 
 		// A page of nothing new may come again, for instance while the two directories differ.
 		// It does not if its blocks have come another way meanwhile.
 		repeats := len(page.Blocks) > 0 && fresh == 0 && (!want.Own || len(f.vectorFor(name, want).since(have)) == 0)
-		refreshed := want.Stale && !f.isStale() // That is no flood.
+		refreshed := want.Stale && !f.isStale()     // That is no flood.
 		if want.Wait = true; page.Serial > serial { // No poll is held then.
 			clock.Sleep(ctx, maxPause)
 		} else if !want.Own && !page.More && !refreshed || repeats {
