@@ -60,9 +60,12 @@ func (m *Mirror) isBelowPledge() bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	pledged, ahead := m.pledgeAhead()
+	if !ahead || m.branch.tip.IsZero() || slices.Contains(m.pins, pledged) {
+		return false
+	}
 	// A witness call can take the pledge past the tip. A disk of an earlier release does not say how far it has cosigned.
 	cosigned, noted := m.shelf.store.Get(m.shelf.key(kindCosigned))
-	return ahead && !m.branch.tip.IsZero() && !slices.Contains(m.pins, pledged) && noted && bytes.Compare(cosigned, kv.Uint(pledged.N)) < 0
+	return noted && bytes.Compare(cosigned, kv.Uint(pledged.N)) < 0
 }
 
 // NoteCosigning lets a later start tell whether this disk is older than the pledge.
