@@ -40,7 +40,7 @@ func (j *Judge) Served(log head.LogID) (size int64, every time.Duration) {
 	j.with(log, func(d *docket) { size = max(d.servedElsewhere, d.largestPoll.Tree.N) })
 	d, m := j.env.Directory.Get(), j.Mirrors.Of(log)
 	every = d.Timing().Poll
-	if m != nil && m.Interval() <= every && !j.OverBudget(log) { // Else the turns are uneven, or few polls are published.
+	if size > 0 && m != nil && m.Interval() <= every && !j.OverBudget(log) { // Else it has heard of no poll yet, the turns are uneven, or few polls are published.
 		return size, every / time.Duration(max(len(d.Auditors()), 1))
 	}
 	return size, time.Hour
