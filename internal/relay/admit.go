@@ -68,7 +68,7 @@ func (r *Relay) answerFromPage(v *visit, i int) bool {
 	h, q := v.Heads[i], &v.queries[i]
 	result, ok := r.answerFromAlmanac(*q, v.Pollen)
 	if !ok {
-		return false
+		return r.putsOff(v, i)
 	}
 	if v.recalled == nil {
 		v.recalled = make([]int, 0, len(v.Heads))
@@ -135,6 +135,7 @@ func (r *Relay) makeDurable(ctx context.Context, v *visit) (taken []bool) {
 			v.results[h.index].Status = api.Retry
 		}
 	} else if lacking := r.unconfirmed(ctx, visitor.Of(v.Client), round, v.doubtful); len(lacking) > 0 {
+		lacking = slices.DeleteFunc(lacking, func(c climber) bool { return r.putsOff(v, c.index) })
 		r.sendUp(ctx, v.HandIn, lacking, nil, v.ready)
 		v.climbers = append(v.climbers, lacking...)
 	}

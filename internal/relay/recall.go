@@ -51,6 +51,17 @@ func (r *Relay) answerFromAlmanac(q almanac.Query, pollen *intake.Pollen) (resul
 	return result, ok
 }
 
+// putsOff gives "retry" to a head of a page that a starting relay cannot answer for yet, and reports whether it has.
+// Such a head is public, and if all of them went up, a restart would turn the network cold.
+func (r *Relay) putsOff(v *visit, i int) bool {
+	h := v.Heads[i]
+	if v.queries[i].Entry == nil || !r.library.IsStarting() || r.Conflicts(h.LogID(), h.Tree()) {
+		return false
+	}
+	v.results[i] = api.Result{Status: api.Retry, OverBudget: r.public.OverBudget(h.LogID())}
+	return true
+}
+
 // conflictsWithPage reports whether a page on this relay's branch has a head's size with another root.
 func (r *Relay) conflictsWithPage(q *almanac.Query) bool {
 	rival := q.Rival()

@@ -29,6 +29,8 @@ const (
 	shortestPause, longestPause = 2 * time.Second, time.Minute
 	// A round is followed by a rest of restShare times its computing, so that long contents take no more of a core than short ones.
 	restShare = 500
+	// Once a relay has checked its pages, its neighbours get startingTime to say that they have them. They may have started with it.
+	startingTime = 10 * time.Second
 )
 
 // pauses has the longest for each load of this relay or a neighbour.
@@ -52,12 +54,13 @@ type Library struct {
 	aimed atomic.Pointer[intake.Pollen]
 
 	// hasGift is set by a page that the next contents should list.
-	hasGift  atomic.Bool
-	restored atomic.Bool
-	problem  atomic.Pointer[string]
+	hasGift    atomic.Bool
+	restored   atomic.Bool
+	isStarting atomic.Bool
+	problem    atomic.Pointer[string]
 }
 
-// New answers other nodes, once Run has read the disk.
+// New reads the contents and the pages' headers, so that the first hand-in finds its heads.
 func New(env host.Env, public *ledger.Ledger) *Library {
 	l := &Library{
 		env: env, public: public, heartbeat: public.Feed.Heartbeat, contents: almanac.NewSet(env, public.Mirrors),
@@ -70,6 +73,10 @@ func New(env host.Env, public *ledger.Ledger) *Library {
 	l.recalled = metrics.NewCounter(prometheus.CounterOpts{Name: "treepollen_almanac_heads_total", Help: "Heads from clients that were found in the almanac."})
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "treepollen_almanac_bytes", Help: "The size of this relay's pages of the almanac."},
 		func() float64 { return float64(l.shelf.size()) })
+	l.shelf.load()
+	l.shelf.survey()
+	l.open()
+	l.isStarting.Store(l.shelf.size() > 0)
 	l.contents.Serve(nil)
 	almanac.Give.Handle(env.ForAuditors(), l.serveGive)
 	almanac.Get.Handle(env.Mux, l.serveGet)
@@ -80,6 +87,9 @@ func New(env host.Env, public *ledger.Ledger) *Library {
 // Restored reports whether each page that the relay has room for is here, or safe at its neighbours, or not to be had.
 func (l *Library) Restored() bool { return l.restored.Load() }
 
+// IsStarting reports whether the pages that were here at the start may not count yet, for want of their check, of the neighbours' word or of pollen.
+func (l *Library) IsStarting() bool { return l.isStarting.Load() }
+
 // Problem says why the relay is not restored, once it has tried, or why it gets no contents.
 func (l *Library) Problem() string { return *l.problem.Load() }
 
@@ -87,7 +97,6 @@ func (l *Library) Problem() string { return *l.problem.Load() }
 func (l *Library) Run(ctx context.Context) {
 	var running sync.WaitGroup
 	defer must.Wait(&running)
-	l.shelf.load()
 	s := newStock(l)
 	stored := rank(l.open())
 	running.Go(func() { l.shelf.scrub(ctx, stored) })
@@ -96,6 +105,11 @@ func (l *Library) Run(ctx context.Context) {
 	case <-l.public.Feed.Ready():
 	case <-ctx.Done():
 	}
+	running.Go(func() {
+		_ = l.shelf.awaitChecked(ctx) // Once ctx has ended, so does the sleep.
+		clock.Sleep(ctx, startingTime)
+		l.isStarting.Store(false)
+	})
 	started := time.Now()
 	for pause := shortestPause; ctx.Err() == nil; pause = min(2*pause, longestPause) {
 		changed := l.env.Directory.Changed()

@@ -54,7 +54,6 @@ func newFixture(tb testing.TB, heads int) *fixture {
 		f.Library = New(env, ledger.New(env, ledger.Options{}))
 		return nil
 	})
-	f.shelf.load()
 	close(f.shelf.checked)
 	epoch := f.sim.Config().Epoch
 	f.bound = must.Get(past.Bind(past.Config{

@@ -21,7 +21,6 @@ func (s *shelf) scrub(ctx context.Context, first []item) {
 	for _, it := range first {
 		digests = append(digests, it.Digest)
 	}
-	s.survey()
 	s.checkAll(ctx, append(digests, s.digests()...))
 	s.survey()
 	close(s.checked)

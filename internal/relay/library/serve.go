@@ -19,7 +19,7 @@ func (l *Library) serveGive(ctx context.Context, from string, gift almanac.Gift)
 	if !listed {
 		return false, errors.New("the almanac has only listed logs")
 	}
-	if err := errors.Join(l.shelf.await(ctx), l.shares.Wait(ctx, from, max(len(gift.Page), quoteCost))); err != nil {
+	if err := l.shares.Wait(ctx, from, max(len(gift.Page), quoteCost)); err != nil {
 		return false, err
 	}
 	index, err := almanac.ParseIndex(gift.Page)
@@ -32,9 +32,6 @@ func (l *Library) serveGive(ctx context.Context, from string, gift almanac.Gift)
 }
 
 func (l *Library) serveGet(ctx context.Context, from string, digest almanac.Digest) ([]byte, error) {
-	if err := l.shelf.await(ctx); err != nil {
-		return nil, err
-	}
 	index := l.shelf.get(digest)
 	if index == nil {
 		return nil, nil
@@ -47,7 +44,7 @@ func (l *Library) serveGet(ctx context.Context, from string, digest almanac.Dige
 }
 
 func (l *Library) serveQuote(ctx context.Context, from string, c almanac.Citation) (*almanac.Excerpt, error) {
-	if err := errors.Join(l.shelf.await(ctx), l.shares.Wait(ctx, from, quoteCost)); err != nil {
+	if err := l.shares.Wait(ctx, from, quoteCost); err != nil {
 		return nil, err
 	}
 	var quoted *almanac.Excerpt

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"keelstone.example/treepollen/internal/machine/blobs"
-	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/host"
 	"keelstone.example/treepollen/internal/shared/almanac"
 	"keelstone.example/treepollen/internal/shared/heartbeat"
@@ -21,8 +20,8 @@ type shelf struct {
 	env       host.Env
 	heartbeat *heartbeat.Heartbeat
 	files     blobs.Store
-	// loaded is closed once the pages are known, and checked once each has been read whole.
-	loaded, checked chan struct{}
+	// checked is closed once each page has been read whole.
+	checked chan struct{}
 
 	// changing orders the writing and deleting of files, and guards dropped. The door never waits for it.
 	changing sync.Mutex
@@ -38,6 +37,8 @@ type shelf struct {
 type file struct {
 	almanac.Index
 	name string
+	// isListed is set by keepListed, and cleared by unlisted. Only the stock calls those.
+	isListed bool
 }
 
 type droppedFile struct {
@@ -47,7 +48,7 @@ type droppedFile struct {
 
 func newShelf(env host.Env, beat *heartbeat.Heartbeat) *shelf {
 	s := &shelf{
-		env: env, heartbeat: beat, files: env.Pages, loaded: make(chan struct{}), checked: make(chan struct{}),
+		env: env, heartbeat: beat, files: env.Pages, checked: make(chan struct{}),
 		pages: map[almanac.Digest]*file{}, dropped: map[almanac.Digest]droppedFile{},
 	}
 	if s.files == nil {
@@ -58,37 +59,42 @@ func newShelf(env host.Env, beat *heartbeat.Heartbeat) *shelf {
 
 // load reads only the pages' headers, so it vouches for none.
 func (s *shelf) load() {
-	defer close(s.loaded)
+	const readers = 16 // A disk serves that many reads in little more than the time of one.
 	lengths, err := s.files.List()
 	s.report(err)
-	var pacer clock.Pacer
-	buffer := make([]byte, almanac.MaxHeader)
-	for name, length := range lengths {
-		pacer.Pace()
-		digest, err := hex.DecodeString(name)
-		if err != nil || len(digest) != len(almanac.Digest{}) {
-			continue
-		}
-		var index *almanac.Index
-		start := buffer[:min(length, almanac.MaxHeader)]
-		if err = s.files.ReadAt(name, start, 0); err == nil {
-			index, err = almanac.ParseIndex(start)
-		}
-		if err != nil || index.Bytes() != length {
-			s.report(s.files.Delete(name))
-			continue
-		}
-		s.set(almanac.Digest(digest), index)
+	names := slices.Collect(maps.Keys(lengths))
+	var reading sync.WaitGroup
+	for some := range slices.Chunk(names, len(names)/readers+1) {
+		reading.Go(func() {
+			buffer := make([]byte, almanac.MaxHeader)
+			for _, name := range some {
+				s.loadPage(name, lengths[name], buffer)
+			}
+		})
 	}
+	reading.Wait()
 }
 
-func (s *shelf) await(ctx context.Context) error { return awaitClosed(ctx, s.loaded) }
+func (s *shelf) loadPage(name string, length int64, buffer []byte) {
+	digest, err := hex.DecodeString(name)
+	if err != nil || len(digest) != len(almanac.Digest{}) {
+		return
+	}
+	var index *almanac.Index
+	start := buffer[:min(length, almanac.MaxHeader)]
+	if err = s.files.ReadAt(name, start, 0); err == nil {
+		index, err = almanac.ParseIndex(start)
+	}
+	if err != nil || index.Bytes() != length {
+		s.report(s.files.Delete(name))
+		return
+	}
+	s.set(almanac.Digest(digest), index)
+}
 
-func (s *shelf) awaitChecked(ctx context.Context) error { return awaitClosed(ctx, s.checked) }
-
-func awaitClosed(ctx context.Context, c <-chan struct{}) error {
+func (s *shelf) awaitChecked(ctx context.Context) error {
 	select {
-	case <-c:
+	case <-s.checked:
 		return nil
 	case <-ctx.Done():
 		return ctx.Err()
@@ -118,7 +124,7 @@ func (s *shelf) set(digest almanac.Digest, index *almanac.Index) {
 	if index == nil {
 		s.heartbeat.Withdraw(heartbeat.PageKey(digest))
 	} else {
-		s.pages[digest], s.bytes = &file{*index, digest.String()}, s.bytes+index.Bytes()
+		s.pages[digest], s.bytes = &file{Index: *index, name: digest.String()}, s.bytes+index.Bytes()
 	}
 }
 
@@ -147,6 +153,28 @@ func (s *shelf) digests() []almanac.Digest {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	return slices.Collect(maps.Keys(s.pages))
+}
+
+// keepListed is get for a page of the latest contents.
+func (s *shelf) keepListed(digest almanac.Digest) *file {
+	f := s.get(digest)
+	if f != nil {
+		f.isListed = true
+	}
+	return f
+}
+
+// unlisted gives the pages that keepListed has not had since the last call.
+func (s *shelf) unlisted() (digests []almanac.Digest) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	for digest, f := range s.pages {
+		if !f.isListed {
+			digests = append(digests, digest)
+		}
+		f.isListed = false
+	}
+	return digests
 }
 
 // add makes a verified page durable. It writes even one that is here, which may be damaged.

@@ -62,6 +62,13 @@ func newStock(l *Library) *stock {
 
 // rank puts the pages in the order in which relays keep them: each log's newest first, in shares that follow the logs' budgets of heads.
 func rank(c *catalog) (items []item) {
+	count := 0
+	for _, volumes := range c.volumes {
+		for i := range volumes[0].Labels {
+			count += len(volumes[0].Labels[i].Pages)
+		}
+	}
+	items = make([]item, 0, count)
 	for _, log := range c.Logs().All() {
 		latest := c.latest(log.ID())
 		if latest == nil {
@@ -93,8 +100,8 @@ func (s *stock) plan(c *catalog, areLatest bool) {
 	wanted, unwanted := s.divide(room/16*15, s.indexRoom())
 	var needed int64
 	s.missing = nil
-	for _, it := range wanted {
-		if s.shelf.get(it.Digest) == nil {
+	for i, it := range s.items {
+		if s.shelf.keepListed(it.Digest) == nil && i < len(wanted) {
 			s.missing, needed = append(s.missing, it), needed+int64(it.Bytes)
 		}
 	}
@@ -131,15 +138,8 @@ func (s *stock) divide(room, memory int64) (within, beyond []item) {
 
 // dropSpares drops the pages that the catalog does not list, once they have lingered or do not fit in room.
 func (s *stock) dropSpares(c *catalog, areLatest bool, room int64) {
-	listed := make(map[almanac.Digest]bool, len(s.items))
-	for _, it := range s.items {
-		listed[it.Digest] = true
-	}
 	now, useful, spare := time.Now(), s.stillUseful(c), map[almanac.Digest]time.Time{}
-	for _, digest := range s.shelf.digests() {
-		if listed[digest] {
-			continue
-		}
+	for _, digest := range s.shelf.unlisted() {
 		spare[digest] = now
 		if since, was := s.spare[digest]; was && !useful[digest] {
 			spare[digest] = since
