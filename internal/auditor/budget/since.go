@@ -13,7 +13,8 @@ import (
 const (
 	// maxLatest bounds the marks in memory. A reader that is further behind gets those on the disk.
 	maxLatest = 1 << 16
-	pageMarks = 1 << 13
+	// PageMarks bounds what Since gives at once.
+	PageMarks = 1 << 13
 )
 
 // Cursor is how far another auditor has read this one's marks. The zero value is before all.
@@ -51,7 +52,7 @@ func (b *Budget) Since(c Cursor, wanted func(head.LogID, Period) bool) (marks []
 		marks, c.From = b.stored(c.From, wanted)
 		return marks, c, c.From != nil
 	}
-	upTo := min(c.Number+pageMarks, end)
+	upTo := min(c.Number+PageMarks, end)
 	for _, m := range l.marks[c.Number-l.dropped : upTo-l.dropped] {
 		if wanted(entry.LogOf(m.Key), m.Period) {
 			marks = append(marks, m)
@@ -64,7 +65,7 @@ func (b *Budget) Since(c Cursor, wanted func(head.LogID, Period) bool) (marks []
 // stored reads a page from the disk. It jumps over each period that is not wanted.
 func (b *Budget) stored(from []byte, wanted func(head.LogID, Period) bool) (marks []Mark, next []byte) {
 	next = kv.Key(kv.SpaceBudget, from[1:])
-	for left := pageMarks; next != nil && left > 0; {
+	for left := PageMarks; next != nil && left > 0; {
 		from, next = next, nil
 		b.disk.Scan(from, kv.End(kv.Key(kv.SpaceBudget)), func(key, value []byte) bool {
 			m, isMark := markIn(key, value)

@@ -42,9 +42,9 @@ func TestAReaderGetsEachWantedMarkOnce(t *testing.T) {
 			t.Errorf("%s, it gets %d marks for %d", when, len(got), len(want))
 		}
 	}
-	first := store(0, 2*pageMarks)
+	first := store(0, 2*PageMarks)
 	read("at first", first)
-	second := store(2*pageMarks, 4*pageMarks)
+	second := store(2*PageMarks, 4*PageMarks)
 	read("later", second)
 	read("with no news", nil)
 	b = New(disk)

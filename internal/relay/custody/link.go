@@ -219,6 +219,9 @@ func (o *owner) dropIfUseless(l *link) bool {
 	return true
 }
 
+// maxFreed is as long as a list in a message may be.
+const maxFreed = 2 * maxParcels
+
 // renewLease frees what is retired, and notes the names that the custodian
 // reports and this relay does not know.
 func (o *owner) renewLease(ctx context.Context, l *link) error {
@@ -233,6 +236,7 @@ func (o *owner) renewLease(ctx context.Context, l *link) error {
 		}
 	}
 	o.mu.Unlock()
+	request.Free = firstOf(request.Free, maxFreed) // The reply names the rest again.
 
 	done := l.peers.Ask(l.name)
 	reply, err := call(ctx, o.env, callTimeout, Lease, l.name, request)

@@ -23,6 +23,8 @@ const (
 	auditorCallsAtOnce = 16
 	// maxSessionSize bounds the vector that is remembered for a follower.
 	maxSessionSize = 8192
+	// withDirectory bounds the directory and the blocks of one page. The rest is for its vectors and its roll.
+	withDirectory = peer.MaxMessage / 4 * 3
 )
 
 // session is the vector of a relay that follows this node.
@@ -111,7 +113,7 @@ func (f *Feed) servePull(ctx context.Context, from string, want Want) (page Page
 	d := f.env.Directory.Get()
 	if page.Serial = d.Serial(); want.Serial < page.Serial {
 		// The largest directory and the largest evidence do not fit one message.
-		if page.Directory = d.Bytes(); len(page.Directory)+blockBytes(page.Blocks) > peer.MaxMessage-pageBytes {
+		if page.Directory = d.Bytes(); len(page.Directory)+blockBytes(page.Blocks) > withDirectory {
 			page.Blocks, page.More = nil, true
 		}
 	}
