@@ -23,6 +23,8 @@ type Store interface {
 	Peek(name string, p []byte, offset int64) error
 	// Favour makes Peek quicker for the first of some blobs, in place of any others. The order must show no secret.
 	Favour(names iter.Seq[string])
+	// Evict has the next ReadAt of a blob come from the disk, and not from the system's cache.
+	Evict(name string)
 	Delete(name string) error
 	// Free is how many more bytes of blobs the disk could take.
 	Free() int64
@@ -70,6 +72,8 @@ func (s inStore) ReadAt(name string, p []byte, offset int64) error {
 }
 
 func (s inStore) Peek(name string, p []byte, offset int64) error { return s.ReadAt(name, p, offset) }
+
+func (inStore) Evict(string) {}
 
 func (inStore) Favour(iter.Seq[string]) {}
 

@@ -38,6 +38,14 @@ func (f *Folder) Favour(names iter.Seq[string]) {
 	}
 }
 
+// Evict implements Store.
+func (f *Folder) Evict(name string) {
+	if fd, err := f.open(name); err == nil {
+		_ = unix.Fadvise(fd, 0, 0, unix.FADV_DONTNEED)
+		_ = unix.Close(fd) // It was only read.
+	}
+}
+
 // Peek implements Store.
 func (f *Folder) Peek(name string, p []byte, offset int64) error {
 	_, err := f.peek(name, p, offset)

@@ -37,6 +37,10 @@ func TestAPeekThatNoVeilHidesLeavesNothingInTheCache(t *testing.T) {
 		if cachedPages(file, length) > 0 {
 			t.Skip("the temporary folder is not on a disk")
 		}
+		must.Do(f.ReadAt("name", make([]byte, length), 0))
+		if f.Evict("name"); cachedPages(file, length) > length/os.Getpagesize()/2 {
+			t.Fatal("an evicted blob stays in the cache")
+		}
 		waited := 0
 		for i := range int64(reads) {
 			before := cachedPages(file, length)

@@ -7,6 +7,9 @@ import "iter"
 // Peek implements Store.
 func (f *Folder) Peek(name string, p []byte, offset int64) error { return f.ReadAt(name, p, offset) }
 
+// Evict implements Store, but only on Linux.
+func (*Folder) Evict(string) {}
+
 // Favour implements Store.
 func (*Folder) Favour(iter.Seq[string]) {}
 

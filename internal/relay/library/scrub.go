@@ -74,6 +74,7 @@ func (s *shelf) checkSome(unread []almanac.Digest) []almanac.Digest {
 			break
 		}
 		pacer.Pace()
+		s.files.Evict(unread[0].String()) // The copy in the cache would hide the disk's damage.
 		if data := s.read(unread[0], buffer); data != nil {
 			buffer, left = data, left-max(len(data), bytesPerRead)
 		}

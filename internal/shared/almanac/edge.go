@@ -35,15 +35,17 @@ func (c *Contents) edgeTo(m *mirror.Mirror, to head.Tree) *edge {
 		whole = whole && known
 		return hash
 	}
+	h := getHasher()
+	defer hashers.Put(h)
 	peak := lastPeak(e.begins)
 	hash := hashOf(peak)
 	for level := peak.Level; level < len(e.right) && whole; level++ {
 		sibling := Range{Level: level, Index: (e.begins-1)>>level ^ 1}
 		if sibling.Index%2 == 0 {
-			e.right[level], hash = hash, join(hash, hashOf(sibling), e.begins, level)
+			e.right[level], hash = hash, h.join(hash, hashOf(sibling), e.begins, level)
 		} else if sibling.Lo() < to.N {
 			e.right[level] = hashOf(sibling)
-			hash = join(hash, e.right[level], e.begins, level)
+			hash = h.join(hash, e.right[level], e.begins, level)
 		}
 	}
 	if !whole || hash != to.Hash {

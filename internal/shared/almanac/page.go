@@ -136,10 +136,8 @@ func ParseIndex(start []byte) (*Index, error) {
 	if b, ok := parseBlock(start[x.bounds[0]:x.bounds[1]], x.Range, x.usual); ok && cuts(b.lines, x.Range) {
 		var p path
 		b.readPath(&p, b.lines[0].size, x.hash)
-		side := (p.size - 1) >> (x.Level - 1) & 1
-		own, other := p.climb(x.Level-1), p.siblingAt(x.Level-1)
-		if join(own, other, p.size, x.Level-1) == x.hash {
-			x.halves[side], x.halves[1-side] = own, other
+		if side := (p.size - 1) >> (x.Level - 1) & 1; p.climb(x.Level) == x.hash {
+			x.halves[side], x.halves[1-side] = p.climb(x.Level-1), p.siblingAt(x.Level-1)
 		}
 	}
 	return x, nil
@@ -197,7 +195,14 @@ func parseHeader(page []byte, visit func(Range, head.Hash)) (*Index, error) {
 func (x *Index) Bytes() int64 { return int64(x.bounds[len(x.firsts)]) }
 
 func (x *Index) blocksOf(size int64) (first, end int) {
-	first, _ = slices.BinarySearch(x.firsts, size)
+	// Heads are spread about evenly, and each step of a binary search would miss the processor's cache.
+	share := float64(size-x.Lo()) / float64(x.Hi()-x.Lo())
+	for first = int(min(max(share, 0), 1) * float64(len(x.firsts))); first > 0 && x.firsts[first-1] >= size; {
+		first--
+	}
+	for first < len(x.firsts) && x.firsts[first] < size {
+		first++
+	}
 	for end = first; end < len(x.firsts) && x.firsts[end] == size; {
 		end++
 	}

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/mod/sumdb/tlog"
+
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/machine/vouched"
@@ -239,5 +241,16 @@ func TestAnotherPagesFileLendsNoSignature(t *testing.T) {
 		if f.find(c, index, other, size) != nil || f.find(c, must.Get(ParseIndex(other)), other, size) != nil {
 			t.Errorf("size %d is found in another page", size)
 		}
+	}
+}
+
+func TestTheHasherAgreesWithTlog(t *testing.T) {
+	h, left, right := getHasher(), head.Hash{}, head.Hash{1}
+	for range 100 {
+		want := tlog.NodeHash(left, right)
+		if got := h.node(left, right); got != want {
+			t.Fatalf("%v and %v give %v, want %v", left, right, got, want)
+		}
+		left, right = right, want
 	}
 }

@@ -70,20 +70,14 @@ func (b *block) hashAt(i int) head.Hash {
 
 // loneHash gives the hash of a subtree that only one size cuts. That size's hashes begin at a place in the row.
 func (b *block) loneHash(r Range, size int64, at int) head.Hash {
+	h := getHasher()
+	defer hashers.Put(h)
 	peak := lastPeak(size).Level
-	hash := tlog.NodeHash(b.hashAt(at+r.Level-peak-1), b.hashAt(at+r.Level-peak))
+	hash := h.node(b.hashAt(at+r.Level-peak-1), b.hashAt(at+r.Level-peak))
 	for level := peak + 1; level < r.Level; level++ {
-		hash = join(hash, b.hashAt(at+r.Level-level-1), size, level)
+		hash = h.join(hash, b.hashAt(at+r.Level-level-1), size, level)
 	}
 	return hash
-}
-
-// join gives the hash of a subtree that has a size, and its sibling, together.
-func join(hash, sibling head.Hash, size int64, level int) head.Hash {
-	if (size-1)>>level&1 == 1 {
-		return tlog.NodeHash(sibling, hash)
-	}
-	return tlog.NodeHash(hash, sibling)
 }
 
 // A path leads from a size to the root. Its first hash is that of a subtree which ends at the size: the last peak,
@@ -130,18 +124,22 @@ func (p *path) siblingAt(level int) head.Hash { return p.hashes[1+level-p.level]
 
 // climb gives the hash of the subtree on a level that has the size.
 func (p *path) climb(to int) head.Hash {
+	h := getHasher()
+	defer hashers.Put(h)
 	hash := p.hashes[0]
 	for level := p.level; level < to; level++ {
-		hash = join(hash, p.siblingAt(level), p.size, level)
+		hash = h.join(hash, p.siblingAt(level), p.size, level)
 	}
 	return hash
 }
 
 // tree needs the siblings to the left on every level.
 func (p *path) tree() head.Tree {
+	h := getHasher()
+	defer hashers.Put(h)
 	hash := p.hashes[0]
 	for peak := range Peaks(p.size - 1<<p.level) {
-		hash = tlog.NodeHash(p.siblingAt(peak.Level), hash)
+		hash = h.node(p.siblingAt(peak.Level), hash)
 	}
 	return head.Tree{N: p.size, Hash: hash}
 }
