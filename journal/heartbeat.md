@@ -33,7 +33,17 @@ These are `cost/mature` at 11,000 hand-ins a second for 20 s, on one borrowed 32
 | strict | 57% | 1.94 ms | 7.07 | 20 s | 1% |
 
 In the last three the rig itself was 13 to 29 s late, so they compare only roughly. The strict form has one clean run. It cost 27% more there, where a tenth was allowed, and twice as much on starved cores. The margin stays.
-Nobody has compared the two with 80 ms between zones, where the strict form adds that round trip to every hand-in.
+
+Then the two ran on nine machines in three sites 80 ms apart, on the product at 748c75c5: 60 relays and 12 auditors, three runs each in turn, at 4,000 hand-ins a second with 10 s at 30,000.
+The host of one of the three relay machines took 54 to 60% of it throughout. The first three columns are of the other two, before the overload.
+
+| | A relay's CPU for a hand-in | Its frames | A hand-in's time at the relay | In 2 s during the overload | In the 10 s after |
+|---|---|---|---|---|---|
+| margin | 0.84 to 1.05 ms | 1.1 to 1.5 | 5 to 9 ms | 52, 61, 45% | 84, 90, 77% |
+| strict | 1.11 to 1.29 ms | 2.7 to 3.6 | 163 to 221 ms | 29, 30, 41% | 60, 57, 74% |
+
+So with distance the strict form costs a third more, makes each client wait two more round trips, and holds up worse. The guess was that distance would make it cheaper, since a neighbour has one call at a time.
+A first try at 11,000 a second filled the machines, and was given up. In all runs the starved machine's relays sent one to three heads of each hand-in up: they had not finished reading their pages.
 
 ## A lost zone, and a start
 
@@ -60,6 +70,7 @@ A profile of the busiest of twelve relays, before look-ups were made a seventh c
   A relay still takes hand-ins before it has read its pages.
 - **One bad round stopped settling.** The settler used the test by which custody frees a head, which wants words newer than the last round that found too few. A flood of waiting hand-ins kept every word too old, and the pollen stood still. An independent check found it.
 - **A liar that always had more** was called 50 times a second for ever. The same check found that.
+- **Remembering the last neighbours that made a margin** took `BenchmarkHasSpareCopies` from 0.91 to 1.06 µs down to 0.68 to 0.78. That is 1% of a hand-in, and half of the rest is two maps that miss the cache. It was thrown away.
 - **The newest key came last** when a neighbour vouched for thousands at once. A round now waits for the rest of a list, rather than seal its head.
 - **A head without its margin asked all neighbours,** which showed two liars when it was handed in ([K970](bugs/k970-withheld-word.md)).
 
@@ -75,5 +86,4 @@ The machine at hand was shared, and full. One 32-core machine was the smallest t
 |---|---|
 | Does `cost/mature` hold from its first second? | Yes, in the three runs in which the host took 10% or less. 25,000 a second held too, in one run with 24% taken, at 0.58 ms. At 40,000 the host took 47%, and the rig was 28 s late. |
 | Do the sixty-relay scenarios pass on 21 of its cores? | All six did, once each, unchanged. The host took 1 to 6% more in four of them, and 34% in `young-forks`. |
-
-Nine machines in three sites can answer one more: which form is cheaper, and holds up better, with 80 ms between zones?
+| Which form is cheaper with 80 ms between zones? This took nine machines. | The margin, as above |
