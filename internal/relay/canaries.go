@@ -28,6 +28,8 @@ type canaries struct {
 
 	mu        sync.Mutex
 	byAuditor map[string][]trip
+	// lastCame counts those too that only test the URL.
+	lastCame time.Time
 }
 
 // A trip is one canary's time at this relay.
@@ -77,8 +79,12 @@ func (cs *canaries) take(h head.Head) bool {
 	c, _ := canary.Of(cs.directory.Get(), h)
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
+	if c.Relay != cs.self {
+		return false
+	}
+	cs.lastCame = time.Now()
 	trips := cs.byAuditor[c.Auditor]
-	if c.Relay != cs.self || slices.ContainsFunc(trips, func(t trip) bool { return t.number >= c.Number && time.Since(t.came) < numberLife }) {
+	if c.Number == canary.DoorTest || slices.ContainsFunc(trips, func(t trip) bool { return t.number >= c.Number && time.Since(t.came) < numberLife }) {
 		return false
 	}
 	if len(trips) == canary.Kept {
@@ -118,19 +124,37 @@ func (cs *canaries) receipted(h head.Head) {
 	})
 }
 
-// exposure is this relay's own view. It goes by canaries alone.
-func (cs *canaries) exposure() api.Exposure {
+// describe adds this relay's own view to its status. It goes by canaries and peers alone.
+func (cs *canaries) describe(status *api.Status) {
 	cs.mu.Lock()
 	var trips []trip
 	for _, of := range cs.byAuditor {
 		trips = append(trips, of...)
 	}
+	lastCame := cs.lastCame
 	cs.mu.Unlock()
 	slices.SortFunc(trips, func(a, b trip) int { return b.came.Compare(a.came) })
 	d := cs.directory.Get()
-	if len(trips) == 0 || !trips[0].left.IsZero() && time.Since(trips[0].left) > freshPauses*canary.Pause(d) {
-		return api.Exposure{State: api.Unknown, Detail: "no canary has come through this relay's URL lately"}
+	fresh := freshPauses * canary.Pause(d)
+	status.GetsCanaries = time.Since(lastCame) <= fresh
+	status.Exposure = api.Exposure{State: api.Unknown}
+	if len(trips) > 0 && (trips[0].left.IsZero() || time.Since(trips[0].left) <= fresh) {
+		status.Exposure = timeTrips(trips, d)
 	}
+	switch self, _ := d.Node(cs.self); {
+	case status.Exposure.State == api.Late: // That holds whether or not hand-ins still come.
+	case !status.HasPeer():
+		status.Exposure = api.Exposure{State: api.Unknown, Detail: "no auditor answers"}
+	case status.GetsCanaries:
+	case self.URL == "":
+		status.Exposure = api.Exposure{State: api.Unknown, Detail: "it has no URL in the directory, so it gets no canaries"}
+	default:
+		status.Exposure = api.Exposure{State: api.Unknown, Detail: "no canary has come lately, and it cannot tell whether auditors send none or its URL fails"}
+	}
+}
+
+// timeTrips takes them newest first.
+func timeTrips(trips []trip, d *directory.Directory) api.Exposure {
 	var times canary.Times
 	var waited time.Duration
 	for _, t := range slices.Backward(trips) {

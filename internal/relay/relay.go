@@ -164,9 +164,7 @@ func (r *Relay) Status() api.Status {
 		}
 	}
 	status.AddProblems(r.custody.DormantProblem())
-	if status.Exposure = r.canaries.exposure(); status.Exposure.State == api.OnTime && !status.HasPeer() {
-		status.Exposure = api.Exposure{State: api.Unknown, Detail: "no auditor answers"}
-	}
+	r.canaries.describe(&status)
 	status.Refill = r.copies.Refill()
 	status.AddProblems(r.custody.SendingProblem(), r.copies.Problem(), r.library.Problem(), r.stranded.Problem())
 	return status

@@ -23,6 +23,7 @@ const (
 
 var (
 	errBusy     = errors.New("it tells clients to retry")
+	errNoRelay  = errors.New("the answer is not a relay's")
 	errNotFound = errors.New("HTTP status 404")
 )
 
@@ -58,7 +59,7 @@ func (d door) post(ctx context.Context, path string, body []byte, answer any) er
 		return fmt.Errorf("HTTP status %d", response.StatusCode)
 	}
 	if body, err = io.ReadAll(io.LimitReader(response.Body, maxAnswer)); err == nil && json.Unmarshal(body, answer) != nil {
-		return errors.New("the answer is not a relay's")
+		return errNoRelay
 	}
 	return causeOf(err)
 }
@@ -94,6 +95,16 @@ func (d door) handIn(ctx context.Context, canary []byte, wantsTicket bool) (tick
 		}
 	}
 	return ticket, err
+}
+
+// test hands in a canary that a relay refuses. Any answer of a relay shows that its URL works.
+func (d door) test(ctx context.Context, canary []byte) error {
+	var answer struct{ Heads [1]struct{ Status string } }
+	err := d.post(ctx, api.PollinatePath, canary, &answer)
+	if err == nil && answer.Heads[0].Status == "" {
+		return errNoRelay
+	}
+	return err
 }
 
 func (d door) collect(ctx context.Context, ticket string) (state string, err error) {

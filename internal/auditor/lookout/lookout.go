@@ -156,10 +156,14 @@ func (l *Lookout) send(ctx context.Context, w *watch) {
 		return
 	}
 	defer w.sending.Unlock()
+	sign := func(number int64) []byte {
+		return canary.Canary{Auditor: l.env.Self, Relay: w.relay, Number: number}.Sign(l.env.Key)
+	}
 	if f, due := w.next(clock.Now().UnixNano(), time.Now(), canary.LateAfter(l.env.Directory.Get())); due {
-		signed := canary.Canary{Auditor: l.env.Self, Relay: w.relay, Number: f.number}.Sign(l.env.Key)
-		ticket, err := l.doorOf(w).handIn(ctx, signed, f.wantsTicket)
+		ticket, err := l.doorOf(w).handIn(ctx, sign(f.number), f.wantsTicket)
 		w.answered(f.number, ticket, err, time.Now())
+	} else if err := l.doorOf(w).test(ctx, sign(canary.DoorTest)); err != nil {
+		w.answered(canary.DoorTest, "", err, time.Now())
 	}
 	l.post(w)
 }

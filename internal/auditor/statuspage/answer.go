@@ -34,13 +34,15 @@ func faultOf(node api.NodeStatus, now time.Time) fault {
 	case state == api.Dropping:
 		return fault{1, "drops heads", "bad", detail}
 	case node.Silent(now):
-		return fault{3, "silent", "warn", ""}
+		return fault{4, "silent", "warn", ""}
+	case node.Exposure.IsRefusal():
+		return fault{2, "takes no hand-ins", "warn", detail}
 	case state == api.Late:
-		return fault{2, "late", "warn", detail}
+		return fault{3, "late", "warn", detail}
 	case problem != "":
-		return fault{4, "problem", "warn", problem}
+		return fault{5, "problem", "warn", problem}
 	case state == api.Unknown:
-		return fault{5, "not timed", "", detail}
+		return fault{6, "not timed", "", detail}
 	default:
 		return fault{}
 	}
@@ -69,6 +71,9 @@ func amiss(nodes []api.NodeStatus, now time.Time) (groups []nodeGroup) {
 	}
 	return groups
 }
+
+// Fault is for a node's badge.
+func (v view) Fault(node api.NodeStatus) fault { return faultOf(node, v.Now) }
 
 // someNodes is the start of a list, and how many More it has.
 type someNodes struct {

@@ -104,12 +104,15 @@ func (p *site) view(s selection) (v view, found bool) {
 			case role.Role != node.Role:
 			case node.Silent(v.Now):
 				role.Silent = append(role.Silent, node)
-			case node.Problem != "":
+			case v.Fault(node).rank > 0:
 				role.Troubled = append(role.Troubled, node)
 			default:
 				role.Well = append(role.Well, node)
 			}
 		}
+	}
+	for _, role := range v.Roll {
+		slices.SortStableFunc(role.Troubled, func(a, b api.NodeStatus) int { return v.Fault(a).rank - v.Fault(b).rank })
 	}
 	for _, status := range v.Logs {
 		if log, known := d.Logs().ByOrigin(status.Origin); known {

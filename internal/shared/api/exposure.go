@@ -3,6 +3,7 @@ package api
 import (
 	"fmt"
 	"math"
+	"strings"
 	"time"
 )
 
@@ -58,6 +59,9 @@ const usualWait = 30 * time.Second
 func (e Exposure) GetsOut() bool {
 	return e.State == OnTime && (!e.AtLeast || e.Seconds < usualWait.Seconds())
 }
+
+// IsRefusal reports whether the relay's URL did not acknowledge the last canary.
+func (e Exposure) IsRefusal() bool { return strings.HasPrefix(e.Detail, Refuses) }
 
 // Time gives Seconds in words.
 func (e Exposure) Time() string {

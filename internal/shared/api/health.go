@@ -3,7 +3,6 @@ package api
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"keelstone.example/treepollen/internal/machine/visitor"
@@ -133,7 +132,7 @@ func (s Status) Warnings(now time.Time) (found []Warning) {
 // shut names the relays that are heard, and whose URLs refuse canaries.
 func (s Status) shut(now time.Time) (names []string) {
 	for _, node := range s.Nodes {
-		if !node.Silent(now) && strings.HasPrefix(node.Exposure.Detail, Refuses) {
+		if !node.Silent(now) && node.Exposure.IsRefusal() {
 			names = append(names, node.Name)
 		}
 	}

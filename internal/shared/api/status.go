@@ -18,6 +18,8 @@ type Status struct {
 	OnOldKey bool `json:"on_old_key,omitempty"`
 	// Exposure is what canaries show: at a relay of itself, and at an auditor of the worst relay that is known.
 	Exposure Exposure `json:"exposure,omitzero"`
+	// GetsCanaries is set while canaries come through a relay's URL. Without them, it cannot tell whether hand-ins do.
+	GetsCanaries bool `json:"gets_canaries,omitempty"`
 	// Refill is set while the node is getting the old heads of its shards.
 	Refill *Refill `json:"refill,omitempty"`
 	// Quiet is set while there is too little traffic to expose a fork in time: a

@@ -20,6 +20,8 @@ import (
 const (
 	// Kept is how many of one auditor's canaries a relay carries at once.
 	Kept = 8
+	// DoorTest is the Number of a canary that only tests the relay's URL, and goes no further.
+	DoorTest = -1
 
 	ticksApart = 20
 	latePauses = 12
