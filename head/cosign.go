@@ -46,20 +46,29 @@ func CosignerKey(name string, public ed25519.PublicKey) string {
 
 // Cosign returns a signature line, with its newline, to append to h.Bytes().
 func (c *Cosigner) Cosign(h Head, now time.Time) []byte {
-	return c.cosignText(h.Text(), now)
+	return c.cosignText(h.Text(), uint64(max(now.Unix(), 1))) // Zero would mean no time.
 }
 
 // ForItsLog returns line, which is from [Cosigner.Cosign] for h, as a cosignature of the text that the log signed.
 // Only an irregular head's canonical text differs from that.
 func (c *Cosigner) ForItsLog(h Head, line []byte) []byte {
-	if signed := h.signedText(); !bytes.Equal(signed, h.Text()) {
-		return c.cosignText(signed, time.Now())
+	seconds, isTimed := secondsOf(line)
+	if signed := h.signedText(); isTimed && !bytes.Equal(signed, h.Text()) {
+		return c.cosignText(signed, seconds)
 	}
 	return line
 }
 
-func (c *Cosigner) cosignText(text []byte, now time.Time) []byte {
-	seconds := uint64(max(now.Unix(), 1)) // Zero would mean no time, which tlog-witness forbids.
+func secondsOf(line []byte) (seconds uint64, ok bool) {
+	_, encoded, _ := cutSignatureLine(line)
+	_, sig, _ := decodeSignature(encoded)
+	if len(sig) < timestampLen {
+		return 0, false
+	}
+	return binary.BigEndian.Uint64(sig), true
+}
+
+func (c *Cosigner) cosignText(text []byte, seconds uint64) []byte {
 	sig := binary.BigEndian.AppendUint64(nil, seconds)
 	sig = append(sig, ed25519.Sign(c.key, cosignedMessage(text, seconds))...)
 	return appendSignatureLine(nil, c.name, c.id, sig)
@@ -68,14 +77,13 @@ func (c *Cosigner) cosignText(text []byte, now time.Time) []byte {
 // WithMLDSA returns line, which is from [Cosigner.Cosign] for h, and a line that makes the same
 // statement with ML-DSA-44. That algorithm cannot sign a name or an origin of over 255 bytes.
 func (c *Cosigner) WithMLDSA(h Head, line []byte) []byte {
-	_, encoded, _ := cutSignatureLine(line)
-	_, first, _ := decodeSignature(encoded)
-	if len(first) < timestampLen || max(len(c.name), len(h.Origin())) > maxMLDSAName {
+	seconds, isTimed := secondsOf(line)
+	if !isTimed || max(len(c.name), len(h.Origin())) > maxMLDSAName {
 		return line
 	}
 	public, private := c.mldsa()
-	sig := slices.Concat(first[:timestampLen], make([]byte, mldsa44.SignatureSize))
-	message := subtreeMessage(c.name, binary.BigEndian.Uint64(sig), h.Origin(), h.fields().tree)
+	sig := slices.Concat(binary.BigEndian.AppendUint64(nil, seconds), make([]byte, mldsa44.SignatureSize))
+	message := subtreeMessage(c.name, seconds, h.Origin(), h.fields().tree)
 	_ = mldsa44.SignTo(private, message, nil, false, sig[timestampLen:]) // Only a context or randomness can fail.
 	return appendSignatureLine(slices.Clip(line), c.name, noteKeyID(c.name, typeMLDSA, public), sig)
 }
