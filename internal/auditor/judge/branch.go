@@ -217,7 +217,7 @@ func (j *Judge) findBranch(ctx context.Context, m *mirror.Mirror, log *head.Log,
 // earlierBranch returns the largest tree that any auditor has pledged, or else the relays' tip.
 func (j *Judge) earlierBranch(ctx context.Context, log *head.Log) (pledge.Claim, error) {
 	tips := make(chan head.Head, 1)
-	go func() { tips <- j.tipsAtRelays(ctx, log)[log.ID()] }()
+	go func() { tips <- j.tipAtRelays(ctx, log) }()
 	pledged, err := pledge.Survey(ctx, j.env, log.ID())
 	if tip := <-tips; pledged.Tree.N == 0 && !tip.IsZero() && log.Pin.N == 0 {
 		pledged = pledge.ClaimOf(tip)

@@ -47,7 +47,8 @@ type Judge struct {
 	// unsought wakes the search for branches.
 	unsought clock.Signal
 	// voting orders this auditor's votes.
-	voting sync.Mutex
+	voting    sync.Mutex
+	tipsQueue tipsQueue
 	// deciding orders the changes of verdicts.
 	deciding sync.Mutex
 

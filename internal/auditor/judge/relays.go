@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/shared/directory"
 	"keelstone.example/treepollen/internal/shared/mirror"
@@ -15,6 +16,56 @@ import (
 
 // relaysLimit leaves a witness call half of its time.
 const relaysLimit = time.Second
+
+// tipsPause keeps the first calls of many logs well within this auditor's share at each relay.
+const tipsPause = 100 * time.Millisecond
+
+// tipsQueue has the question that new searches join, and when the last one was due.
+type tipsQueue struct {
+	mu   sync.Mutex
+	next *tipsQuestion
+	due  time.Time
+}
+
+type tipsQuestion struct {
+	logs []*head.Log
+	done chan struct{}
+	// These are final once done is closed. isCut says that the one who asked has given up.
+	tips  map[head.LogID]head.Head
+	isCut bool
+}
+
+// tipAtRelays is tipsAtRelays for one log. Searches at the same time share a question.
+func (j *Judge) tipAtRelays(ctx context.Context, log *head.Log) head.Head {
+	for ctx.Err() == nil {
+		q, due, isFirst := j.tipsQueue.join(log)
+		if isFirst {
+			clock.Sleep(ctx, time.Until(due))
+			j.tipsQueue.mu.Lock()
+			j.tipsQueue.next = nil
+			j.tipsQueue.mu.Unlock()
+			q.tips = j.tipsAtRelays(ctx, q.logs...)
+			q.isCut = ctx.Err() != nil
+			close(q.done)
+		}
+		<-q.done
+		if !q.isCut {
+			return q.tips[log.ID()]
+		}
+	}
+	return head.Head{}
+}
+
+func (t *tipsQueue) join(log *head.Log) (q *tipsQuestion, due time.Time, isFirst bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	isFirst = t.next == nil
+	if isFirst {
+		t.next, t.due = &tipsQuestion{done: make(chan struct{})}, time.Now().Add(max(tipsPause-time.Since(t.due), 0))
+	}
+	t.next.logs = append(t.next.logs, log)
+	return t.next, t.due, isFirst
+}
 
 // tipsAtRelays returns the tip of each log that most relays have, unless those are so few that all may lie.
 func (j *Judge) tipsAtRelays(ctx context.Context, logs ...*head.Log) map[head.LogID]head.Head {

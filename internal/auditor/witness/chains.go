@@ -44,7 +44,7 @@ func (w *Witness) inTurn(ctx context.Context, work func() error) error {
 	}
 	w.noteRecalled(claims)
 	for _, claim := range claims {
-		w.chains[claim.Log], w.pledged = append(w.chains[claim.Log], claim), time.Time{}
+		w.setChain(claim.Log, append(w.chains[claim.Log], claim)...)
 	}
 	w.unplaced = append(w.unplaced, claims...)
 	w.bindMirrors(claims)
@@ -143,7 +143,9 @@ func (w *Witness) latest(log head.LogID) (head.Tree, bool) {
 			return head.Tree{}, false
 		}
 	}
-	w.chains[log] = []pledge.Claim{largest}
+	if len(chain) > 1 {
+		w.chains[log], w.touched[log] = []pledge.Claim{largest}, true
+	}
 	return largest.Tree, true
 }
 
@@ -165,7 +167,7 @@ func (w *Witness) moveChain(link mirror.Link) {
 }
 
 func (w *Witness) setChain(log head.LogID, claims ...pledge.Claim) {
-	w.chains[log], w.pledged = claims, time.Time{}
+	w.chains[log], w.touched[log], w.pledged = claims, true, time.Time{}
 }
 
 // claimFor is the claim for link.To. before is the lineage of the claim that it replaces.
@@ -199,10 +201,15 @@ func (w *Witness) pledgeChains(ctx context.Context, after int64) error {
 			return err
 		}
 	} else {
-		if err := w.book.Make(ctx, w.withTimes(w.claims(), began)); err != nil {
+		if w.pledgedUnder != serial { // Each log's share of the room may have changed.
+			for log := range w.chains {
+				w.touched[log] = true
+			}
+		}
+		if err := w.book.Make(ctx, w.touchedClaims(began)); err != nil {
 			return err
 		}
-		w.pledged, w.pledgedUnder = time.Now(), serial
+		w.pledged, w.pledgedUnder, w.touched = time.Now(), serial, map[head.LogID]bool{}
 	}
 	w.lastGoodRound, w.lastGoodAt = round, began
 	return nil

@@ -97,13 +97,11 @@ func (w *Witness) cosignOnRequest(ctx context.Context, r request, h head.Head) (
 			err = w.judge.FindBranch(ctx, h.Log(), candidate)
 		}
 		if err == nil {
-			err = w.inTurn(waiting, func() (err error) {
-				if err = w.vet(r, h); err == nil {
-					r = request{oldSize: h.Size()} // The chain is at h now, even if this try fails.
-					line, err = w.advance(waiting, after, h)
-				}
-				return err
-			})
+			var isVetted bool
+			line, isVetted, err = w.try(waiting, &call{request: r, head: h, after: after})
+			if isVetted { // The chain is at h now, even if this try has failed.
+				r = request{oldSize: h.Size()}
+			}
 		}
 		if _, refused := errors.AsType[refusal](err); err == nil || refused || !clock.Sleep(waiting, holderPause) {
 			return line, err
@@ -188,8 +186,10 @@ func (w *Witness) latestNote(ctx context.Context, log head.LogID) (note []byte, 
 		} else if !listed || h.Tree() != latest {
 			return errors.New("the key that signed the last cosigned head has left the directory")
 		}
-		line, err := w.advance(ctx, after, h)
-		note = slices.Concat(h.Bytes(), w.cosigner.WithMLDSA(h, line))
+		lines, err := w.advance(ctx, after, h)
+		if err == nil {
+			note = slices.Concat(h.Bytes(), w.cosigner.WithMLDSA(h, lines[0]))
+		}
 		return err
 	})
 	return note, err

@@ -63,16 +63,20 @@ func (c climb) after(claim pledge.Claim) climb {
 	return climb{max(c.floor, claim.Tree.N), c.steps}
 }
 
-// withTimes adds to each claim the first steps of its log's climb, and the one that a cosignature with the time now would add.
-func (w *Witness) withTimes(claims []pledge.Claim, now time.Time) []pledge.Claim {
+// touchedClaims gives each with the first steps of its log's climb, and the one that a cosignature with the time now would add.
+func (w *Witness) touchedClaims(now time.Time) (claims []pledge.Claim) {
+	logs := max(len(w.chains), len(w.env.Directory.Get().Logs().All()))
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	for log := range w.touched {
+		claims = append(claims, w.chains[log]...)
+	}
 	for i, claim := range claims {
 		if len(w.chains[claim.Log]) != 1 {
 			continue
 		}
 		c := w.climbs[claim.Log]
-		c.steps = slices.Clone(c.steps[:min(len(c.steps), pledgedSteps, max(stepRoom/len(claims), 1))])
+		c.steps = slices.Clone(c.steps[:min(len(c.steps), pledgedSteps, max(stepRoom/logs, 1))])
 		claims[i].Passed = nil
 		for _, s := range c.to(claim.Tree, now).steps {
 			if s.floor < claim.Tree.N {

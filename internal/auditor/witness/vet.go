@@ -13,16 +13,16 @@ import (
 
 var errNotExtended = refusal{http.StatusUnprocessableEntity, "the checkpoint is not shown to extend the old one"}
 
-// vet makes sure that h extends the log's latest cosigned head, and is public.
-func (w *Witness) vet(r request, h head.Head) error {
+// vet makes sure that h extends the log's latest cosigned head. It returns the link that is left to publish and follow, if any.
+func (w *Witness) vet(r request, h head.Head) (mirror.Link, error) {
 	seeks := w.judge.SeeksBranch(h.Log()) // The base is not final before that ends.
 	m := w.judge.Mirrors.Of(h.LogID())
 	unpolled := m != nil && !judge.IsAsked(h.Log())
 	base, known := w.latest(h.LogID())
 	if !known && unpolled {
-		return w.vetLoose(m, r, h)
+		return mirror.Link{}, w.vetLoose(m, r, h)
 	} else if !known {
-		return errLooseChain
+		return mirror.Link{}, errLooseChain
 	}
 	if loose, asked := w.tying[h.LogID()]; unpolled && asked && h.Tree() == base {
 		if loose.Hash == (head.Hash{}) {
@@ -32,7 +32,7 @@ func (w *Witness) vet(r request, h head.Head) error {
 			delete(w.tying, h.LogID())
 			m.Repledge(h)
 			w.judge.Tied(link)
-			return nil
+			return mirror.Link{}, nil
 		}
 	}
 	if base.N == 0 && m != nil && !w.branchOf(h.LogID())(h.Tree()) {
@@ -50,20 +50,22 @@ func (w *Witness) vet(r request, h head.Head) error {
 		}
 	}
 	if r.oldSize != base.N {
-		return proveFrom(base)
+		return mirror.Link{}, proveFrom(base)
 	}
 	link := mirror.Link{From: base, To: h, Proof: r.proof}
 	if err := link.Check(); err != nil {
-		return errNotExtended
+		return mirror.Link{}, errNotExtended
 	}
 	if seeks && h.Size() > 0 {
-		return judge.ErrNoBranch
+		return mirror.Link{}, judge.ErrNoBranch
 	}
-	if err := w.publish(link); err != nil {
-		return err
-	}
+	return link, nil
+}
+
+// follow moves the chain along a link that is vetted and public.
+func (w *Witness) follow(link mirror.Link) error {
 	w.moveChain(link)
-	if unpolled && h.Size() > base.N {
+	if h, m := link.To, w.judge.Mirrors.Of(link.To.LogID()); m != nil && !judge.IsAsked(h.Log()) && h.Size() > link.From.N {
 		if loose, found := m.TakeLooseEnd(h); found {
 			// The second proof counts only for h, which is known to extend the pledge.
 			w.tying[h.LogID()] = loose

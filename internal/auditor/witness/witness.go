@@ -49,6 +49,8 @@ type Witness struct {
 	// chains has each log's largest cosigned tree. After a restart there may be
 	// several, until they are shown to be on one branch.
 	chains map[head.LogID][]pledge.Claim
+	// touched has the logs whose chains or climbs may differ from the last pledge's.
+	touched map[head.LogID]bool
 	// unplaced has the recalled claims that the judge has not seen yet.
 	unplaced []pledge.Claim
 	// tying has the loose end that a log was last asked to prove its latest tree from.
@@ -65,6 +67,7 @@ type Witness struct {
 	lastGoodAt    time.Time
 	// lastSweep is when the newest public heads were last all cosigned.
 	lastSweep time.Time
+	calls     chan *call
 	// examining bounds the work for calls that are refused.
 	examining chan struct{}
 
@@ -105,7 +108,7 @@ func New(env host.Env, j *judge.Judge) *Witness {
 	w := &Witness{
 		env: env, judge: j, cosigner: head.NewCosigner(env.Self, env.Key), book: pledge.NewBook(env),
 		turn: make(chan struct{}, 1), chains: map[head.LogID][]pledge.Claim{}, tying: map[head.LogID]head.Tree{},
-		examining: make(chan struct{}, examinedAtOnce), inherited: map[head.LogID]bool{},
+		examining: make(chan struct{}, examinedAtOnce), inherited: map[head.LogID]bool{}, touched: map[head.LogID]bool{}, calls: make(chan *call),
 		last: map[head.LogID]func() []byte{}, waiting: map[head.LogID][]cosigned{}, offered: map[head.LogID][]cosigned{},
 		earlier: map[head.LogID][]cosigned{}, largest: map[head.LogID]cosigned{}, climbs: map[head.LogID]climb{}, serial: clock.Now().UnixMicro(),
 	}
@@ -118,11 +121,12 @@ func New(env host.Env, j *judge.Judge) *Witness {
 // Run cosigns the newest public heads until ctx ends.
 func (w *Witness) Run(ctx context.Context) {
 	defer w.book.Close()
+	var running sync.WaitGroup
+	defer must.Wait(&running)
+	running.Go(func() { w.answerCalls(ctx) })
 	w.recallEarly(ctx)
-	var tying sync.WaitGroup
-	defer must.Wait(&tying)
-	tying.Go(func() { w.tieChains(ctx) })
-	tying.Go(func() { w.leaveForks(ctx) })
+	running.Go(func() { w.tieChains(ctx) })
+	running.Go(func() { w.leaveForks(ctx) })
 	logs := map[head.LogID]standing{}
 	defer w.tendOffers(logs, true)
 	for ctx.Err() == nil {
@@ -239,7 +243,7 @@ func (w *Witness) offerAgain(h head.Head) bool {
 	return indexOf(w.offered[log], key) >= 0
 }
 
-// offer lets relays have a cosignature. It needs the lock.
+// offer lets relays have a cosignature. It needs the turn and the lock.
 func (w *Witness) offer(c cosigned) {
 	log, size := entry.LogOf(c.key), entry.SizeOf(c.key)
 	offered := w.offered[log]
@@ -247,7 +251,7 @@ func (w *Witness) offer(c cosigned) {
 	c.serial = w.serial
 	w.offered[log] = append(offered[max(len(offered)+1-keptPerLog, 0):], c)
 	w.waiting[log] = slices.DeleteFunc(w.waiting[log], func(old cosigned) bool { return old.key == c.key || entry.SizeOf(old.key) < size })
-	w.climbs[log] = w.climbs[log].from(size)
+	w.climbs[log], w.touched[log] = w.climbs[log].from(size), true
 }
 
 // lastOffered is the size of the last head whose cosignature relays can have, or 0.
@@ -264,10 +268,10 @@ func indexOf(among []cosigned, key feed.Key) int {
 	return slices.IndexFunc(among, func(c cosigned) bool { return c.key == key })
 }
 
-// advance pledges and cosigns heads, and returns the last signature line. The
+// advance pledges and cosigns heads, and returns their signature lines. The
 // caller holds the turn, and has shown that each head extends its log's latest.
 // after is the count of rounds when the heads were asked for.
-func (w *Witness) advance(ctx context.Context, after int64, heads ...head.Head) (line []byte, err error) {
+func (w *Witness) advance(ctx context.Context, after int64, heads ...head.Head) (lines [][]byte, err error) {
 	for _, h := range heads {
 		// The chain moves even if the pledge fails, since some holders may have it.
 		w.moveChain(mirror.Link{To: h})
@@ -279,8 +283,9 @@ func (w *Witness) advance(ctx context.Context, after int64, heads ...head.Head) 
 	defer w.mu.Unlock()
 	for _, h := range heads {
 		// Another process may have cosigned a larger head since then.
-		line = w.cosigner.Cosign(h, w.lastGoodAt)
+		line := w.cosigner.Cosign(h, w.lastGoodAt)
 		log, key := h.LogID(), entry.HeadKey(h)
+		lines, w.touched[log] = append(lines, line), true
 		w.last[log], w.climbs[log] = w.lazyNote(h, line), w.climbs[log].to(h.Tree(), w.lastGoodAt)
 		if h.Size() > entry.SizeOf(w.largest[log].key) {
 			w.serial++
@@ -291,7 +296,7 @@ func (w *Witness) advance(ctx context.Context, after int64, heads ...head.Head) 
 			w.waiting[log] = append(waiting[max(len(waiting)+1-room, 0):], cosigned{key: key, line: line})
 		}
 	}
-	return line, nil
+	return lines, nil
 }
 
 // lazyNote puts off the ML-DSA-44 signature until somebody asks, since most heads are cosigned only for pollen.

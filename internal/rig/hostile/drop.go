@@ -114,6 +114,7 @@ func (r *Relay) keepNothing() {
 	pretend(r, custody.Lacks, func(string, custody.Names) custody.Names { return custody.Names{} })
 	pretend(r, custody.Bequeath, func(string, custody.BequeathRequest) custody.Empty { return custody.Empty{} })
 	pretend(r, pledge.Put, func(string, pledge.Pledge) uint64 { return 0 })
+	pretend(r, pledge.Amend, func(_ string, a pledge.Amendment) pledge.Held { return pledge.Held{Number: a.Pledge.Mark.Number} })
 }
 
 const longestStall = 20 * time.Second

@@ -44,8 +44,10 @@ type Book struct {
 	closed chan struct{}
 	// last has the marks of this life's last pledge.
 	last Pledge
-	// sent is that pledge in full.
-	sent atomic.Pointer[Pledge]
+	// draft is that pledge in full.
+	draft draft
+	// catchingUp has the holders that are being sent what they have missed.
+	catchingUp sync.Map
 
 	// search is the recall that is under way, or nil.
 	search   *search
@@ -76,8 +78,8 @@ func NewBook(env host.Env) *Book {
 		b.old = &Book{env: env, closed: b.closed, public: old, search: &search{}}
 	}
 	getLast.Handle(env.Mux, func(_ context.Context, from string, _ struct{}) (Pledge, error) {
-		if p := b.sent.Load(); p != nil && slices.Contains(p.Holders, from) {
-			return *p, nil
+		if p := b.draft.since(0).Pledge; slices.Contains(p.Holders, from) {
+			return p, nil
 		}
 		return Pledge{}, nil
 	})
@@ -105,12 +107,16 @@ type answer[Reply any] struct {
 // callAll gives one answer for each holder. The calls outlive an early reader,
 // so that slow holders get the pledge too.
 func callAll[Request, Reply any](ctx context.Context, net peer.Network, closed <-chan struct{}, holders []string, method peer.Method[Request, Reply], request Request) <-chan answer[Reply] {
+	return callEach(ctx, closed, holders, func(ctx context.Context, holder string) (Reply, error) { return method.Call(ctx, net, holder, request) })
+}
+
+func callEach[Reply any](ctx context.Context, closed <-chan struct{}, holders []string, call func(ctx context.Context, holder string) (Reply, error)) <-chan answer[Reply] {
 	answers := make(chan answer[Reply], len(holders))
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), callLimit)
 	var calling sync.WaitGroup
 	for _, holder := range holders {
 		calling.Go(func() {
-			reply, err := method.Call(ctx, net, holder, request)
+			reply, err := call(ctx, holder)
 			answers <- answer[Reply]{holder, reply, err}
 		})
 	}
@@ -196,8 +202,8 @@ func hasQuorum(holders []string, counts func(name string) bool) bool {
 	return missing <= 0
 }
 
-// Make replaces the pledge, and returns nil once a quorum has synced it. Recall
-// must have succeeded just before, and claims must cover all that it ever gave.
+// Make replaces this life's claims on some logs, and returns nil once a quorum has synced the new pledge.
+// Recall must have succeeded just before, and the life's claims must cover all that it ever gave.
 func (b *Book) Make(ctx context.Context, claims []Claim) error {
 	d := b.env.Directory.Get()
 	if self, listed := d.Node(b.env.Self); listed && !self.Key.Equal(b.public) { // Holders would file it under the other key.
@@ -211,10 +217,16 @@ func (b *Book) Make(ctx context.Context, claims []Claim) error {
 	sets, all := b.holders(d)
 	b.last.Mark.Number++
 	p := Pledge{Mark: b.last.Mark, Earlier: slices.Clone(b.last.Earlier), Serial: d.Serial(), DirectoryKey: d.Keeper(), Holders: sets[0], Claims: claims}
-	p.Signature = ed25519.Sign(b.env.Key, p.message())
-	b.sent.Store(&p)
-	answers := callAll(ctx, b.env.Net, b.closed, all, Put, p)
-	b.env.Store.WriteSync(storing(b.public, p))
+	a, err := b.draft.sign(b.env.Key, p)
+	if err != nil {
+		return err
+	}
+	answers := callEach(ctx, b.closed, all, func(ctx context.Context, holder string) (uint64, error) { return b.deliver(ctx, holder, a) })
+	if a.appliesTo(loadMark(b.env.Store, b.public)) {
+		b.env.Store.WriteSync(amending(b.public, a.Pledge))
+	} else {
+		b.env.Store.WriteSync(storing(b.public, b.draft.since(0).Pledge))
+	}
 	if err := awaitQuorums(ctx, b, sets, answers, func(lost uint64) bool { return lost == 0 }); err != nil {
 		return err
 	}

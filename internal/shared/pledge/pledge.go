@@ -57,6 +57,8 @@ type Pledge struct {
 	Signature    []byte
 	// SignedAsArray is set on a pledge from a store of format 2 or 3.
 	SignedAsArray bool `cbor:",omitempty"`
+	// SignedByDigest is set from format 6 on. The claims are then in the order of their logs.
+	SignedByDigest bool `cbor:",omitempty"`
 }
 
 // Mark names a pledge. Each life numbers its pledges from 1.
@@ -118,6 +120,13 @@ func Largest(log head.LogID, claims []Claim) (largest Claim) {
 func (p Pledge) message() []byte {
 	if p.Signature = nil; p.SignedAsArray {
 		return p.arrayMessage()
+	}
+	if p.SignedByDigest {
+		var logs []logClaims
+		for _, claims := range byLog(p.Claims) {
+			logs = append(logs, summarize(claims))
+		}
+		return p.digestMessage(logs)
 	}
 	return append([]byte("treepollen pledge 2\n"), peer.Encode(p)...)
 }

@@ -84,7 +84,7 @@ func (h *Holder) copyUnderAnyKey(ctx context.Context, auditor directory.Node) {
 	}
 }
 
-func (h *Holder) holds(key ed25519.PublicKey) bool { return load(h.env.Store, key).Mark.Number > 0 }
+func (h *Holder) holds(key ed25519.PublicKey) bool { return loadMark(h.env.Store, key).Number > 0 }
 
 // copyFromHolders takes the newest pledge that the other holders have. A recall counts on whoever holds
 // one, so an empty disk waits until no silent holder can have the only copy of a later pledge.

@@ -11,13 +11,49 @@ import (
 	"keelstone.example/treepollen/internal/machine/peer"
 )
 
-// Pledges go by key, since a cosignature does not cover the auditor's name.
-// A value that is no pledge says that the key has been an auditor's.
+// Pledges go by key, since a cosignature does not cover the auditor's name. Those of earlier releases are
+// whole at this key. A value that is no pledge says that the key has been an auditor's.
 func storeKey(auditor ed25519.PublicKey) []byte { return kv.Key(kv.SpaceWitness, auditor) }
 
-func load(disk kv.Store, auditor ed25519.PublicKey) Pledge {
+// partsKey has a pledge that is signed by digest, without its claims. Those follow, one key for each log, so one scan reads all at one moment.
+func partsKey(auditor ed25519.PublicKey, log ...byte) []byte {
+	return kv.Key(kv.SpaceWitness, []byte("parts"), auditor, log)
+}
+
+// loadWhole comes before any look at the parts, since those may replace it meanwhile.
+func loadWhole(disk kv.Store, auditor ed25519.PublicKey) Pledge {
 	stored, _ := disk.Get(storeKey(auditor))
 	return decode(stored)
+}
+
+func load(disk kv.Store, auditor ed25519.PublicKey) Pledge {
+	p, first := loadWhole(disk, auditor), partsKey(auditor)
+	disk.Scan(first, kv.End(first), func(key, value []byte) bool {
+		if len(key) == len(first) {
+			p = decode(value)
+		} else {
+			claims, _ := peer.Decode[[]Claim](value) // The signature shows any damage.
+			p.Claims = append(p.Claims, claims...)
+		}
+		return true
+	})
+	return p
+}
+
+func loadMark(disk kv.Store, auditor ed25519.PublicKey) Mark {
+	whole := loadWhole(disk, auditor)
+	if stored, found := disk.Get(partsKey(auditor)); found {
+		return decode(stored).Mark
+	}
+	return whole.Mark
+}
+
+// hasClaim reports whether the stored pledge has a tree of a log.
+func hasClaim(disk kv.Store, auditor ed25519.PublicKey, log head.LogID) bool {
+	whole := loadWhole(disk, auditor)
+	stored, _ := disk.Get(partsKey(auditor, log[:]...))
+	claims, _ := peer.Decode[[]Claim](stored) // Having none is normal.
+	return Largest(log, append(claims, whole.Claims...)).Tree.N > 0
 }
 
 func decode(stored []byte) Pledge {
@@ -35,8 +71,29 @@ func decode(stored []byte) Pledge {
 
 func storing(auditor ed25519.PublicKey, p Pledge) *kv.Batch {
 	var b kv.Batch
-	b.Set(storeKey(auditor), peer.Encode(p))
+	b.DeleteRange(partsKey(auditor), kv.End(partsKey(auditor)))
+	if p.SignedByDigest {
+		b.Set(storeKey(auditor), nil)
+		setParts(&b, auditor, p)
+	} else {
+		b.Set(storeKey(auditor), peer.Encode(p))
+	}
 	return &b
+}
+
+// amending leaves the claims on other logs as they are.
+func amending(auditor ed25519.PublicKey, p Pledge) *kv.Batch {
+	var b kv.Batch
+	setParts(&b, auditor, p)
+	return &b
+}
+
+func setParts(b *kv.Batch, auditor ed25519.PublicKey, p Pledge) {
+	for log, claims := range byLog(p.Claims) {
+		b.Set(partsKey(auditor, log[:]...), peer.Encode(claims))
+	}
+	p.Claims = nil
+	b.Set(partsKey(auditor), peer.Encode(p))
 }
 
 // arrayPledge is a pledge as stores of format 2 have it, and as those of format 3 signed it.

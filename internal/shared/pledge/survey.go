@@ -1,6 +1,7 @@
 package pledge
 
 import (
+	"bytes"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -54,14 +55,23 @@ func (h *Holder) serveAuditors(_ context.Context, _ string, log head.LogID) ([]k
 	return knownAuditors(h.env.Store, log), nil
 }
 
+// knownAuditors skips the longer keys that begin alike, of which there is one for each log.
 func knownAuditors(disk kv.Store, log head.LogID) (known []knownAuditor) {
 	space := kv.Key(kv.SpaceWitness)
-	disk.Scan(space, kv.End(space), func(key, value []byte) bool {
-		if key = key[len(space):]; len(key) == ed25519.PublicKeySize {
-			known = append(known, knownAuditor{auditorKey(key), Largest(log, decode(value).Claims).Tree.N > 0})
+	for from, end := space, kv.End(space); bytes.Compare(from, end) < 0; {
+		var first []byte
+		disk.Scan(from, end, func(key, _ []byte) bool {
+			first = slices.Clone(key[len(space):])
+			return false
+		})
+		if len(first) < ed25519.PublicKeySize {
+			break
 		}
-		return true
-	})
+		if len(first) == ed25519.PublicKeySize {
+			known = append(known, knownAuditor{auditorKey(first), hasClaim(disk, first, log)})
+		}
+		from = kv.End(storeKey(first[:ed25519.PublicKeySize]))
+	}
 	return known
 }
 
