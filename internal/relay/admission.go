@@ -30,8 +30,8 @@ const (
 	leastPace = 20
 	// A client that has lately added fewHeads more than others brings bulk.
 	fewHeads = 64
-	// Heads leave the spool only as the road takes them, spooledWork ahead.
-	spooledWork = 10 * time.Second
+	// Heads leave the spool only as the road takes them, spooledWork ahead. More would make new clients wait.
+	spooledWork = 2 * time.Second
 	// The spool has one part in spoolShare of the disk budget.
 	spoolShare = 4
 )
@@ -79,7 +79,7 @@ func (r *Relay) Takes(client netip.Addr) bool { return r.takes(0, r.isBulk(clien
 // Keeps implements intake.Backend.
 func (r *Relay) Keeps(client netip.Addr) bool {
 	if !client.IsValid() {
-		return r.mix.HasFewSpares(max(int(r.load().Pace*spooledWork.Seconds()), leastRoom))
+		return r.mix.HasFewSpares(max(int(r.load().Pace*spooledWork.Seconds()), fewHeads))
 	}
 	return keeps(r.load(), r.isBulk(client, 0))
 }

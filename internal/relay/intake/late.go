@@ -20,7 +20,7 @@ import (
 //
 // A heavy source's heads never reach the disk. They wait in the pool, and are the first to be evicted.
 const (
-	// While clients wait or are turned away, such checks have one part in lateParts of a core.
+	// While clients are turned away, such checks have one part in lateParts of a core.
 	lateParts = 16
 	// So many batches are looked up together, since a look-up may wait for the disk.
 	batchesAtOnce = 16
@@ -102,7 +102,7 @@ func (d *desk) readSpool(ctx context.Context, guard func(run func())) {
 		if len(batches) > 0 {
 			guard(func() { rest = (lateParts - 1) * d.read(batches, &pacer, false) })
 		}
-		if len(batches) == 0 || d.late.isPressed() || d.checks.backlog() > 0 {
+		if len(batches) == 0 || d.late.isPressed() {
 			clock.Sleep(ctx, rest)
 			pacer = clock.Pacer{}
 		}

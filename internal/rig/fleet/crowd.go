@@ -7,10 +7,10 @@ import (
 	"slices"
 )
 
-// Crowd runs so many busy loops on each core that KeepApart has given to nodes, until ctx ends.
-func (f *Fleet) Crowd(ctx context.Context, loops int) (err error) {
+// Crowd runs so many busy loops on each core that KeepApart has given to the first count nodes, until ctx ends.
+func (f *Fleet) Crowd(ctx context.Context, count, loops int) (err error) {
 	var cores []int
-	for _, n := range f.nodes {
+	for _, n := range f.nodes[:count] {
 		cores = append(cores, n.cores...)
 	}
 	slices.Sort(cores)

@@ -71,6 +71,9 @@ func (t *trial) arrive(ctx context.Context) {
 
 func (t *trial) handIn(ctx context.Context, due time.Duration, random *rand.Rand) {
 	first, request := t.request(random)
+	if t.now()-due > firstBackoff {
+		t.count(due, counts{sentLate: 1})
+	}
 	got := send(first, request)
 	if got == retry && t.now()-due <= time.Second {
 		t.count(due, counts{toldAtOnce: 1})

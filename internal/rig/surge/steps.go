@@ -48,8 +48,12 @@ func (s steps) ofScenario() (all []scenario.Step) {
 
 // crowd takes the nodes' cores with busy loops: so many throughout, and more in a step that is slowed down.
 func (t *trial) crowd(ctx context.Context, nodes *fleet.Fleet, busy int) {
+	count := len(t.plan.Nodes)
+	if t.oneRelay {
+		count = 1
+	}
 	run := func(ctx context.Context, loops int) {
-		if err := nodes.Crowd(ctx, loops); err != nil && ctx.Err() == nil {
+		if err := nodes.Crowd(ctx, count, loops); err != nil && ctx.Err() == nil {
 			fmt.Println("busy loops:", err)
 		}
 	}
