@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net"
 	"os"
+	"sync/atomic"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -18,6 +19,9 @@ type leanListener struct {
 	// Package net lets nobody else wait on a listener, so these are a copy.
 	file *os.File
 	raw  syscall.RawConn
+	// crowded is looked up once in acceptedAtOnce connections.
+	taken   atomic.Uint32
+	crowded atomic.Bool
 }
 
 // lean returns a listener to use and close in place of ln.
@@ -34,7 +38,7 @@ func lean(ln net.Listener) net.Listener {
 	_ = raw.Control(func(fd uintptr) {
 		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NODELAY, 1) // Connections inherit it.
 	})
-	return &leanListener{ln, file, raw}
+	return &leanListener{Listener: ln, file: file, raw: raw}
 }
 
 func (l *leanListener) Close() error { return errors.Join(l.Listener.Close(), l.file.Close()) }
@@ -63,7 +67,7 @@ func (l *leanListener) Accept() (net.Conn, error) {
 func (l *leanListener) take() (s *leanSocket, failure error) {
 	if l.raw.Control(func(listening uintptr) {
 		if fd, peer, err := rawsocket.FD(listening).Accept(); err == nil {
-			s = &leanSocket{fd: fd, local: l.Addr(), peer: peer}
+			s = &leanSocket{fd: fd, local: l.Addr(), peer: peer, crowded: l.isCrowded(rawsocket.FD(listening))}
 		} else if !errors.Is(err, rawsocket.ErrWouldBlock) && !errors.Is(err, unix.ECONNABORTED) {
 			failure = err
 		}
@@ -71,6 +75,15 @@ func (l *leanListener) take() (s *leanSocket, failure error) {
 		return nil, net.ErrClosed
 	}
 	return s, failure
+}
+
+func (l *leanListener) isCrowded(listening rawsocket.FD) bool {
+	if l.taken.Add(1)%acceptedAtOnce == 0 {
+		// Of a listener, these two fields have the length of its queue and the bound on that.
+		info, err := listening.Info()
+		l.crowded.Store(err == nil && info.Unacked > info.Sacked/2)
+	}
+	return l.crowded.Load()
 }
 
 // admit hangs up on waiting connections until it meets one for the server. It returns nil if none
@@ -82,13 +95,14 @@ func (p *porch) admit(ln net.Listener) (net.Conn, error) {
 	}
 	p.peeking.Lock()
 	defer p.peeking.Unlock()
-	for {
+	for turnedAway := 0; ; turnedAway++ {
 		s, err := l.take()
 		if s == nil {
 			return nil, err
 		}
+		isLate := func() bool { return turnedAway < lateInARow && (s.crowded || s.state().isLate()) }
 		n, _ := s.fd.Peek(p.peeked[:])
-		if !p.turnsAway(visitor.Plain(s.peer.Addr()), p.peeked[:n], func() bool { return s.state().isLate() }) {
+		if !p.turnsAway(visitor.Plain(s.peer.Addr()), p.peeked[:n], isLate) {
 			return s, nil
 		}
 		_ = s.Close() // With the request unread, that is one reset.

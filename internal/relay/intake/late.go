@@ -9,22 +9,22 @@ import (
 	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/shared/almanac"
-	"keelstone.example/treepollen/internal/shared/entry"
 )
 
 // A head that was turned away unread may be a fork whose client never comes back. It takes this way:
 //
-//	pool ──▶ almanac ─┬─ public: dropped
-//	                  ├─ checked and mixed: a conflict, or any head if there is time and room for it
-//	                  └─ else ──▶ spool, on the disk ──▶ checked and mixed once there is
+//	pool ─┬─ a conflict, or any head if there is time and room ─┬─▶ almanac ──▶ check ──▶ mix
+//	      └─ else ──▶ spool, on the disk, until there is ───────┘
 //
 // A heavy source's heads never reach the disk. They wait in the pool, and are the first to be evicted.
 const (
-	// While clients are turned away, such checks have one part in lateParts of a core.
+	// While clients are turned away, such work has one part in lateParts of a core.
 	lateParts = 16
 	// So many batches are looked up together, since a look-up may wait for the disk.
 	batchesAtOnce = 16
-	latePause     = 250 * time.Millisecond
+	// A look-up counts as lookUpWork. Its own time is mostly a wait, if pages are not in memory.
+	lookUpWork = 15 * time.Microsecond
+	latePause  = 250 * time.Millisecond
 )
 
 // readLater passes the items on, if they prove valid, with nobody waiting. Bad ones are not held
@@ -56,8 +56,14 @@ func (d *desk) readLate(ctx context.Context, guard func(run func())) {
 		if len(batches) == 0 {
 			return
 		}
-		for _, b := range batches {
-			d.backend.Spool().Add(b.heads)
+		d.spool(batches)
+	}
+}
+
+func (d *desk) spool(batches []batch) {
+	for _, b := range batches {
+		if !d.backend.Spool().Add(b.heads) {
+			d.metrics.dropped.Inc()
 		}
 	}
 }
@@ -70,21 +76,20 @@ func (d *desk) readPool(ctx context.Context, guard func(run func())) {
 	}
 	for ctx.Err() == nil {
 		at, batches := d.late.take(batchesAtOnce, isDue)
-		if len(batches) == 0 {
+		switch {
+		case len(batches) == 0:
 			d.late.added.Wait(ctx, latePause)
 			pacer = clock.Pacer{}
-			continue
-		}
-		guard(func() {
-			if at.isLight() && at.conflicts() {
-				d.read(batches, &pacer, false)
-			} else if at.isLight() && (time.Now().Before(rested) || d.backend.Spool().Bytes() > 0 || !d.backend.Keeps(batches[0].client)) {
-				d.read(batches, &pacer, true)
-			} else {
-				worked := d.read(batches, &pacer, false)
+		case at.isLight() && at.conflicts():
+			guard(func() { d.read(batches, &pacer) })
+		case at.isLight() && (time.Now().Before(rested) || d.backend.Spool().Bytes() > 0 || !d.backend.Keeps(batches[0].client)):
+			d.spool(batches)
+		default:
+			guard(func() {
+				worked := d.read(batches, &pacer)
 				rested = time.Now().Add((lateParts - 1) * worked)
-			}
-		})
+			})
+		}
 	}
 }
 
@@ -100,7 +105,7 @@ func (d *desk) readSpool(ctx context.Context, guard func(run func())) {
 		}
 		rest := latePause
 		if len(batches) > 0 {
-			guard(func() { rest = (lateParts - 1) * d.read(batches, &pacer, false) })
+			guard(func() { rest = (lateParts - 1) * d.read(batches, &pacer) })
 		}
 		if len(batches) == 0 || d.late.isPressed() {
 			clock.Sleep(ctx, rest)
@@ -109,9 +114,8 @@ func (d *desk) readSpool(ctx context.Context, guard func(run func())) {
 	}
 }
 
-// read drops the heads that the almanac has, and mixes the others if they are valid. If it may, it leaves
-// all but conflicts to the spool. It returns how long it worked, apart from its waits.
-func (d *desk) read(batches []batch, pacer *clock.Pacer, maySpool bool) (worked time.Duration) {
+// read mixes the heads that are valid, and not in the almanac. It returns how long it worked, apart from its waits.
+func (d *desk) read(batches []batch, pacer *clock.Pacer) (worked time.Duration) {
 	var items []item
 	ends := make([]int, len(batches))
 	for i, b := range batches {
@@ -129,32 +133,18 @@ func (d *desk) read(batches []batch, pacer *clock.Pacer, maySpool bool) (worked 
 	for n, b := range batches {
 		pacer.Pace()
 		began, in := time.Now(), HandIn{Client: b.client, Among: b.among}
-		var later []*item
 		for i := first; i < ends[n]; i++ {
-			switch it := &items[i]; {
-			case queries[i].Entry != nil:
-			case maySpool && !isRefuted(&queries[i]):
-				later = append(later, it)
-			default:
-				d.open(d.backend.Logs(), it, false)
-				if !it.head.IsZero() {
-					in.Heads, in.Recalled = append(in.Heads, it.head), append(in.Recalled, queries[i])
-				}
+			if queries[i].Entry == nil {
+				d.open(d.backend.Logs(), &items[i], false)
 			}
-		}
-		if len(later) > 0 && !d.backend.Spool().Add(pack(later)) {
-			d.metrics.dropped.Inc()
+			if h := items[i].head; !h.IsZero() {
+				in.Heads, in.Recalled = append(in.Heads, h), append(in.Recalled, queries[i])
+			}
 		}
 		if len(in.Heads) > 0 {
 			d.backend.Admit(ended, in)
 		}
 		first, worked = ends[n], worked+time.Since(began)
 	}
-	return worked
-}
-
-// isRefuted reports whether a page has another root for the size that a checkpoint names.
-func isRefuted(q *almanac.Query) bool {
-	_, tree, ok := entry.Claim(q.Raw)
-	return ok && q.Refutes(tree)
+	return worked + time.Duration(len(items))*lookUpWork
 }

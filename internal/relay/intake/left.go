@@ -17,10 +17,12 @@ type socketState struct {
 	reset     bool
 	roundTrip time.Duration
 	silent    time.Duration // since its last bytes came
+	// crowded is set if it was accepted from a queue that was over half full. A full one drops connections unread.
+	crowded bool
 }
 
-// isLate reports whether a new connection waited so long to be accepted that more come than the relay can read.
-func (s socketState) isLate() bool { return s.silent > 2*maxRound }
+// isLate reports whether more connections come than the relay can serve.
+func (s socketState) isLate() bool { return s.crowded || s.silent > 2*maxRound }
 
 // A kernelSocket is a connection on a system that tells more of it than package net does.
 type kernelSocket interface {

@@ -18,6 +18,8 @@ import (
 const (
 	wordsAtOnce   = 512
 	wordsInterval = 50 * time.Millisecond
+	// However many come, one is served after lateInARow were turned away for coming late.
+	lateInARow = 15
 )
 
 // A porch hangs up on new connections whose hand-ins the desk would turn away, once those are too many
@@ -107,15 +109,7 @@ func (p *porch) sheds(x *exchange, isLate func() bool) bool {
 		return false
 	}
 	unread := d.skim(x)
-	unknown := 0
-	for _, it := range unread {
-		if !d.backend.MayRecall(it.raw) {
-			unknown++
-		}
-	}
-	// Public heads need neither the road nor a check. Only a short hand-in is looked up without one.
-	mayBeServed := unknown == 0 || !crowded && x.isMostlyPublic(unknown)
-	if !late && (len(unread) == 0 || mayBeServed && len(x.items) <= turnHeads) {
+	if !late && d.mayServe(x, unread, crowded) {
 		return false
 	}
 	if logs := d.backend.Logs(); slices.ContainsFunc(unread, func(it *item) bool { return d.claimsConflict(logs, it) }) {
@@ -124,6 +118,17 @@ func (p *porch) sheds(x *exchange, isLate func() bool) bool {
 	d.metrics.shed.Add(float64(len(unread)))
 	d.readLater(x, unread)
 	return true
+}
+
+// mayServe reports whether a hand-in is public enough to need neither the road nor a check. Only a short one is looked up without a turn.
+func (d *desk) mayServe(x *exchange, unread []*item, crowded bool) bool {
+	unknown := 0
+	for _, it := range unread {
+		if !d.backend.MayRecall(it.raw) {
+			unknown++
+		}
+	}
+	return len(unread) == 0 || len(x.items) <= turnHeads && (unknown == 0 || !crowded && x.isMostlyPublic(unknown))
 }
 
 // lastLook reads what has come on a connection for which there is no room, so that a fork in it still counts. A nil porch reads nothing.

@@ -198,3 +198,31 @@ func TestAQueueOfConnectionsWaitsUntilTheAcceptedOnesHaveHadTheCore(t *testing.T
 		t.Errorf("the listener gave way %d times in %d connections", gaveWay, queued)
 	}
 }
+
+// A fast relay's queue overflows long before anybody in it has waited half a second.
+func TestAKernelsQueueThatFillsIsTurnedAwayButForAFew(t *testing.T) {
+	const bound, queued = 128, 120
+	tcp := must.Get(net.Listen("tcp", "127.0.0.1:0"))
+	must.Do(must.Get(tcp.(*net.TCPListener).SyscallConn()).Control(func(fd uintptr) { must.Do(syscall.Listen(int(fd), bound)) }))
+	ln := lean(tcp)
+	defer ln.Close()
+	for range queued {
+		conn := must.Get(net.Dial("tcp", ln.Addr().String()))
+		defer conn.Close()
+		must.Get(conn.Write(requestOf(api.PollinatePath, "", note(2))))
+	}
+	p, taken := newFront(t.Context(), Config{Backend: newFakeBackend()}).porch, &ln.(*leanListener).taken
+	for longest := uint32(0); ; {
+		before := taken.Load()
+		served := must.Get(p.admit(ln))
+		if served == nil {
+			t.Fatalf("the queue is empty, and at most %d connections in a row were turned away", longest)
+		}
+		_ = served.Close()
+		if longest = max(longest, taken.Load()-before-1); longest > lateInARow {
+			t.Fatalf("%d connections in a row were turned away", longest)
+		} else if longest == lateInARow {
+			return
+		}
+	}
+}

@@ -21,6 +21,7 @@ type leanSocket struct {
 	peer    netip.AddrPort
 	last    bool
 	awaited bool // the listener was idle when it came
+	crowded bool // see socketState
 
 	// A deadline becomes a timer only when the socket waits.
 	readBy, writeBy time.Time
@@ -116,7 +117,7 @@ func (s *leanSocket) state() (state socketState) {
 	_ = s.ifOpen(func() error { // A closed socket has the zero state.
 		if info, err := s.fd.Info(); err == nil {
 			state = socketState{
-				ended: info.State != unix.BPF_TCP_ESTABLISHED, reset: info.State == unix.BPF_TCP_CLOSE,
+				crowded: s.crowded, ended: info.State != unix.BPF_TCP_ESTABLISHED, reset: info.State == unix.BPF_TCP_CLOSE,
 				roundTrip: time.Duration(info.Rtt) * time.Microsecond, silent: time.Duration(info.Last_data_recv) * time.Millisecond,
 			}
 		}

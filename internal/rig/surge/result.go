@@ -30,18 +30,21 @@ type counts struct {
 	offered, acknowledged, timely, toldAtOnce float64
 	receipts, offers, firstOffers             float64
 	sentLate                                  float64 // by the clients' own fault
+	shed, dropped                             float64 // heads, and batches of them
 	backlog                                   float64 // heads
 }
 
 func (c counts) String() string {
-	return fmt.Sprintf("offered %.0f (%.0f sent late), acknowledged %.0f, within 2 s %.0f, retry within 1 s %.0f, receipts %.0f, offers %.0f, first %.0f, backlog %.0f",
-		c.offered, c.sentLate, c.acknowledged, c.timely, c.toldAtOnce, c.receipts, c.offers, c.firstOffers, c.backlog)
+	return fmt.Sprintf("offered %.0f (%.0f sent late), acknowledged %.0f, within 2 s %.0f, retry within 1 s %.0f, heads shed %.0f, batches dropped %.0f, receipts %.0f, offers %.0f, first %.0f, backlog %.0f",
+		c.offered, c.sentLate, c.acknowledged, c.timely, c.toldAtOnce, c.shed, c.dropped, c.receipts, c.offers, c.firstOffers, c.backlog)
 }
 
 func (c *counts) add(more counts, weight float64) {
 	c.offered += weight * more.offered
 	c.acknowledged += weight * more.acknowledged
 	c.sentLate += weight * more.sentLate
+	c.shed += weight * more.shed
+	c.dropped += weight * more.dropped
 	c.timely += weight * more.timely
 	c.toldAtOnce += weight * more.toldAtOnce
 	c.receipts += weight * more.receipts

@@ -89,6 +89,7 @@ func (t *trial) followMetrics(ctx context.Context, n *plan.Node) {
 			return value - before
 		}
 		grown := counts{receipts: growth("mix_receipts"), offers: growth("road_offers"), firstOffers: growth("road_first_offers")}
+		grown.shed, grown.dropped = growth("intake_shed_heads"), growth("intake_dropped_batches")
 		backlog, _ := read("mix_backlog_heads") // A dead relay has none.
 		for length := until - since; since < until; since += time.Second {
 			part := counts{backlog: backlog}
