@@ -30,7 +30,7 @@ type Backend interface {
 	Conflicts(log head.LogID, tree head.Tree) bool
 	// Takes reports whether the road has room for a client's heads. Those that conflict need none.
 	Takes(client netip.Addr) bool
-	// Keeps reports whether there is also room for a client's heads that got "retry" unread. Those in the Spool have no client.
+	// Keeps reports whether there is also room for a client's heads that got "retry" unread. Without a client, it is for a few from the Spool.
 	Keeps(client netip.Addr) bool
 	// Spool returns where such heads wait for that room.
 	Spool() Spool

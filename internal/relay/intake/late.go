@@ -82,7 +82,7 @@ func (d *desk) readPool(ctx context.Context, guard func(run func())) {
 			pacer = clock.Pacer{}
 		case at.isLight() && at.conflicts():
 			guard(func() { d.read(batches, &pacer) })
-		case at.isLight() && (time.Now().Before(rested) || d.backend.Spool().Bytes() > 0 || !d.backend.Keeps(batches[0].client)):
+		case at.isLight() && (time.Now().Before(rested) || d.backend.Spool().Bytes() > 0 || !d.backend.Keeps(netip.Addr{})):
 			d.spool(batches)
 		default:
 			guard(func() {
