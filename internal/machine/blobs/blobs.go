@@ -23,8 +23,9 @@ type Store interface {
 	Peek(name string, p []byte, offset int64) error
 	// Favour makes Peek quicker for the first of some blobs, in place of any others. The order must show no secret.
 	Favour(names iter.Seq[string])
-	// Evict has the next ReadAt of a blob come from the disk, and not from the system's cache.
-	Evict(name string)
+	// Reread fills p with a whole blob from the disk itself, since a copy in the system's cache would hide the disk's damage.
+	// It also has the system put the blob in that cache.
+	Reread(name string, p []byte) error
 	Delete(name string) error
 	// Free is how many more bytes of blobs the disk could take.
 	Free() int64
@@ -73,7 +74,7 @@ func (s inStore) ReadAt(name string, p []byte, offset int64) error {
 
 func (s inStore) Peek(name string, p []byte, offset int64) error { return s.ReadAt(name, p, offset) }
 
-func (inStore) Evict(string) {}
+func (s inStore) Reread(name string, p []byte) error { return s.ReadAt(name, p, 0) }
 
 func (inStore) Favour(iter.Seq[string]) {}
 

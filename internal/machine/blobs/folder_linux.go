@@ -1,10 +1,12 @@
 package blobs
 
 import (
+	"errors"
 	"io"
 	"iter"
 	"os"
 	"runtime"
+	"sync"
 	"time"
 	"unsafe"
 
@@ -38,12 +40,43 @@ func (f *Folder) Favour(names iter.Seq[string]) {
 	}
 }
 
-// Evict implements Store.
-func (f *Folder) Evict(name string) {
-	if fd, err := f.open(name); err == nil {
-		_ = unix.Fadvise(fd, 0, 0, unix.FADV_DONTNEED)
-		_ = unix.Close(fd) // It was only read.
+// A read that bypasses the cache needs a buffer which is aligned as the disk's blocks are.
+const directBytes, directAlignment = 256 << 10, 4 << 10
+
+var directBuffers = sync.Pool{New: func() any { return new([directBytes + directAlignment]byte) }}
+
+// Reread implements Store. It reads the cache if the file system has no other way.
+func (f *Folder) Reread(name string, p []byte) error {
+	err := f.readDirect(name, p)
+	if errors.Is(err, unix.EINVAL) || errors.Is(err, unix.EINTR) {
+		return f.ReadAt(name, p, 0)
 	}
+	return err
+}
+
+func (f *Folder) readDirect(name string, p []byte) error {
+	fd, err := unix.Open(f.path(name), unix.O_RDONLY|unix.O_CLOEXEC|unix.O_DIRECT, 0)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(fd)
+	room, _ := directBuffers.Get().(*[directBytes + directAlignment]byte)
+	defer directBuffers.Put(room)
+	buffer := room[-uintptr(unsafe.Pointer(room))%directAlignment:][:directBytes]
+	for offset := 0; offset < len(p); offset += directBytes {
+		n, err := unix.Pread(fd, buffer, int64(offset))
+		if err != nil {
+			return err
+		}
+		if copy(p[offset:], buffer[:n]) < min(len(p)-offset, directBytes) {
+			return io.ErrUnexpectedEOF
+		}
+	}
+	const willNeed = 128 << 10 // The system may fetch no more for one call.
+	for offset := 0; offset < len(p); offset += willNeed {
+		_ = unix.Fadvise(fd, int64(offset), willNeed, unix.FADV_WILLNEED)
+	}
+	return nil
 }
 
 // Peek implements Store.

@@ -1,6 +1,8 @@
 package blobs
 
 import (
+	"bytes"
+	"crypto/rand"
 	"maps"
 	"os"
 	"slices"
@@ -37,10 +39,6 @@ func TestAPeekThatNoVeilHidesLeavesNothingInTheCache(t *testing.T) {
 		if cachedPages(file, length) > 0 {
 			t.Skip("the temporary folder is not on a disk")
 		}
-		must.Do(f.ReadAt("name", make([]byte, length), 0))
-		if f.Evict("name"); cachedPages(file, length) > length/os.Getpagesize()/2 {
-			t.Fatal("an evicted blob stays in the cache")
-		}
 		waited := 0
 		for i := range int64(reads) {
 			before := cachedPages(file, length)
@@ -59,6 +57,21 @@ func TestAPeekThatNoVeilHidesLeavesNothingInTheCache(t *testing.T) {
 		})
 		if waited > 0 && f.IsQuick() {
 			t.Error("a survey does not notice that the blob has left the cache")
+		}
+	}
+}
+
+func TestRereadingGivesTheWholeBlobOrFails(t *testing.T) {
+	f := NewFolder(t.TempDir())
+	for _, length := range []int{1, directAlignment, directBytes - 1, directBytes, 2*directBytes + 77} {
+		blob, got := make([]byte, length), make([]byte, length+1)
+		_, _ = rand.Read(blob)
+		must.Do(f.Put("name", blob))
+		if err := f.Reread("name", got[:length]); err != nil || !bytes.Equal(got[:length], blob) {
+			t.Errorf("%d bytes read as others: %v", length, err)
+		}
+		if f.Reread("name", got) == nil || f.Reread("unknown", got) == nil {
+			t.Errorf("it reads what a folder with %d bytes does not have", length)
 		}
 	}
 }

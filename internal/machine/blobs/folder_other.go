@@ -7,8 +7,8 @@ import "iter"
 // Peek implements Store.
 func (f *Folder) Peek(name string, p []byte, offset int64) error { return f.ReadAt(name, p, offset) }
 
-// Evict implements Store, but only on Linux.
-func (*Folder) Evict(string) {}
+// Reread implements Store, but may read the cache.
+func (f *Folder) Reread(name string, p []byte) error { return f.ReadAt(name, p, 0) }
 
 // Favour implements Store.
 func (*Folder) Favour(iter.Seq[string]) {}

@@ -55,7 +55,7 @@ func (s *shelf) checkAll(ctx context.Context, digests []almanac.Digest) {
 			continue
 		}
 		pacer.Pace()
-		if data := s.readIf(digest, buffer, (*almanac.Index).HasChecksums); data != nil {
+		if data := s.readBy(s.readWhole, digest, buffer, hasChecksums); data != nil {
 			buffer = data
 			s.vouch(digest)
 		}
@@ -74,8 +74,7 @@ func (s *shelf) checkSome(unread []almanac.Digest) []almanac.Digest {
 			break
 		}
 		pacer.Pace()
-		s.files.Evict(unread[0].String()) // The copy in the cache would hide the disk's damage.
-		if data := s.read(unread[0], buffer); data != nil {
+		if data := s.readBy(s.files.Reread, unread[0], buffer, hasDigest); data != nil {
 			buffer, left = data, left-max(len(data), bytesPerRead)
 		}
 	}

@@ -193,16 +193,24 @@ func (s *shelf) add(index *almanac.Index, data []byte) error {
 
 // read returns a whole page, in buffer if that is large enough, or nil. A damaged one is deleted, so that it is fetched again.
 func (s *shelf) read(digest almanac.Digest, buffer []byte) []byte {
-	return s.readIf(digest, buffer, func(_ *almanac.Index, data []byte) bool { return sha256.Sum256(data) == digest })
+	return s.readBy(s.readWhole, digest, buffer, hasDigest)
 }
 
-func (s *shelf) readIf(digest almanac.Digest, buffer []byte, isIntact func(*almanac.Index, []byte) bool) []byte {
+func (s *shelf) readWhole(name string, p []byte) error { return s.files.ReadAt(name, p, 0) }
+
+func hasDigest(digest almanac.Digest, _ *file, data []byte) bool {
+	return sha256.Sum256(data) == digest
+}
+
+func hasChecksums(_ almanac.Digest, f *file, data []byte) bool { return f.HasChecksums(data) }
+
+func (s *shelf) readBy(read func(name string, p []byte) error, digest almanac.Digest, buffer []byte, isIntact func(almanac.Digest, *file, []byte) bool) []byte {
 	index := s.get(digest)
 	if index == nil {
 		return nil
 	}
 	data := slices.Grow(buffer[:0], int(index.Bytes()))[:index.Bytes()]
-	if s.files.ReadAt(digest.String(), data, 0) == nil && isIntact(&index.Index, data) {
+	if read(index.name, data) == nil && isIntact(digest, index, data) {
 		return data
 	}
 	s.changing.Lock()

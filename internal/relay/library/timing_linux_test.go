@@ -1,13 +1,18 @@
 package library
 
 import (
+	"errors"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"keelstone.example/treepollen/internal/machine/blobs"
+	"keelstone.example/treepollen/internal/machine/must"
 )
 
 // A log probes with its tag, to learn whether the victim has just brought that. TMPDIR must be on a disk.
@@ -18,7 +23,8 @@ func TestALookUpTakesAsLongWhoeverCameBefore(t *testing.T) {
 	}
 	const probes, gap, hidden = 1000, 32, 20 * time.Microsecond
 	f, random := newFixture(t, 2*probes*gap), rand.New(rand.NewPCG(1, 2))
-	f.shelf.files = blobs.NewFolder(t.TempDir())
+	dir := t.TempDir()
+	f.shelf.files = blobs.NewFolder(dir)
 	f.stockUp(f.sim.Branch)
 	newStock(f.Library).plan(f.open(), true)
 	probe := func(note []byte) time.Duration {
@@ -30,7 +36,8 @@ func TestALookUpTakesAsLongWhoeverCameBefore(t *testing.T) {
 	}
 	evictAll := func() {
 		for _, digest := range f.shelf.digests() {
-			f.shelf.files.Evict(digest.String())
+			file := must.Get(os.Open(filepath.Join(dir, digest.String())))
+			must.Do(errors.Join(unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED), file.Close()))
 		}
 	}
 	for _, state := range []string{"in the cache", "out of it, before a survey", "out of it"} {
