@@ -64,6 +64,15 @@ On three, which carry that load before the edition, they nearly stop for 10 to 2
 Pulls again stood in line for an auditor's lock, a hundred at a time, with pushes behind them. Letting only one pull into that line left backlogs of 16,400 and 14,200 heads half a minute after the edition, against 16,100 and 27,300. The stop stayed, so it was not kept.
 Hundreds of heads also waited at a joining auditor for a poll, and may be the unresolved ones of those runs: nothing keeps heads from a home whose mirror has not begun.
 
+## Why receipts stop
+
+Two more runs of that network at 350 a second on three cores, which were four fifths busy before the edition. In the one that was counted, no auditor signed a receipt for over ten seconds, and half a minute later they signed 690 a second, of the 900 that came.
+
+Dumps of the goroutines in the other, 4 and 10 s after the edition, show why. An old home had four batches under way, which is its limit, and eight pushes open: two for each, as many as there were joining auditors. So it gave no credit, for any shard.
+The joining auditor had a tenth of a core, and a hundred goroutines in line for its store's lock. A push has no deadline while its peer answers anything, so no home passed it by.
+
+Not built: to pass by an auditor whose pushes take far longer than the others'. The heads then go to a stand-in and come back later, which is more work on cores that are full. It needs a yardstick that a slowdown of all nodes does not trip.
+
 ## Leads
 
 - After the edition, relays' pulls take a quarter of their CPU, and auditors fall from 0.9 of a core to 0.4. The kernel then shares the cores evenly among 40 processes, which starves the auditors. Nodes with their own cores may behave quite differently.
