@@ -24,17 +24,19 @@ Within the share a head costs a filter in memory. Beyond it the look-up is exact
 ## Gain
 
 24 relays and 6 auditors on four cores, with 120 days of pages and 400 hand-ins a second. One liar replays 1,000 heads a second at one relay, whose share for it is 171 at this size.
-One run each. A compiler shared the cores with the first, so compare the counts and not the times.
+Three runs each, in turn. A compiler shared the cores with the first. The last column is one run in which the same liar aims at all relays.
 
-| Each second | Before | After |
-|---|---|---|
-| Heads that the attacked relay carries | 686 | 202 |
-| Offers of honest relays, heirs included | 78 | 9 |
-| Heads that the liar offers to auditors | 205 | 200 |
-| Heads at homes | 820 | 369 |
-| Requests to logs about old ranges, in the whole run | 22,301 | 9,141 |
+| Each second | Before | After | After, spread evenly |
+|---|---|---|---|
+| Heads at exits | 686, 737, 735 | 202, 204, 201 | 780 |
+| Offers of honest relays, heirs included | 78, 73, 71 | 9, 10, 10 | 14 |
+| Heads that the liar offers to auditors | 205, 195, 191 | 200, 201, 210 | 7 |
+| Heads at homes | 820, 906, 905 | 369, 373, 368 | 789 |
+| Requests about old ranges in the whole run, in thousands | 22.3, 22.3, 22.6 | 9.1, 9.9, 9.8 | 22.6 |
+| Auditors' CPU for a hand-in, ms | 3.8, 2.1, 2.0 | 1.5, 1.3, 1.5 | 1.9 |
+| All nodes' | 7.3, 4.3, 4.2 | 3.5, 3.1, 3.6 | 4.0 |
 
-The first two rows are each change's gain by itself. Sixty relays with their pages did not fit those cores: that run collapsed before any change, and says nothing.
+The heirs' change by itself is the second row, and the share's is the rest of the first. Sixty relays with their pages did not fit those cores: that run collapsed before any change, and says nothing.
 
 ## How much was the rig's
 
@@ -43,6 +45,6 @@ In the profile of an auditor in the first run, asking the log, making proofs and
 
 ## Left
 
-- **The gain rests on the liars' aim.** The rig's liars send most of their heads through three relays. One that spread 1,000 a second over all carriers, or sent them all to auditors, would have each carried as before. The rig's liars are unchanged, and they count a refused head as delivered.
+- **The gain rests on the liars' aim.** The rig's liars send most of their heads through three relays. One that spreads 1,000 a second over all carriers has each carried as before, as the last column shows, and so would one that sent them all to auditors. The rig's liars are unchanged, and they count a refused head as delivered.
 - A replay with other bytes, such as a further signature line, passes the first hop at the cost of a check. That hop passes on the usual form.
 - Replays of heads that are too young for a page are carried.
