@@ -35,9 +35,18 @@ func (ls *Logs) WithVerifier(v Ed25519Verifier) *Logs { return ls.WithVerifiers(
 
 // WithVerifiers is like [Logs.WithVerifier], and also replaces crypto/ecdsa. Either may be nil.
 func (ls *Logs) WithVerifiers(ed25519 Ed25519Verifier, ecdsa ECDSAVerifier) *Logs {
+	return ls.WithVerifiersFor(ls.all, ed25519, ecdsa)
+}
+
+// WithVerifiersFor is like [Logs.WithVerifiers] for some of the logs. The others use the standard library.
+func (ls *Logs) WithVerifiersFor(some []*Log, ed25519 Ed25519Verifier, ecdsa ECDSAVerifier) *Logs {
 	again := emptyLogs()
-	again.ed25519, again.ecdsa, again.outsized = ed25519, ecdsa, ls.outsized
+	again.outsized = ls.outsized
 	for _, l := range ls.all {
+		again.ed25519, again.ecdsa = nil, nil
+		if slices.Contains(some, l) {
+			again.ed25519, again.ecdsa = ed25519, ecdsa
+		}
 		_ = again.add(l.config) // It has passed before.
 	}
 	return again

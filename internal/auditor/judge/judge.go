@@ -86,6 +86,8 @@ type docket struct {
 	servedElsewhere int64
 	// answered is when the log last answered a question.
 	answered time.Time
+	// lacksNotices is set if the last look found no notice of withholding.
+	lacksNotices bool
 	// soughtInVain is set if the last search for other links, after a failed question, got none.
 	soughtInVain bool
 	// suspect is an open head whose question has failed.

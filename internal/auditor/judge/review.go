@@ -40,7 +40,11 @@ func (j *Judge) review(ctx context.Context) {
 	var reviewing sync.WaitGroup
 	defer must.Wait(&reviewing)
 	for clock.AwaitBeat(ctx, reviewPause) {
+		open := j.logsWithOpenHeads()
 		for _, log := range j.env.Directory.Get().Logs().All() {
+			if !open[log.ID()] && !log.Retired {
+				continue
+			}
 			// A fork makes heads public whose proofs only their homes have, even of a log that nobody asks.
 			start := false
 			forks, _ := j.ForkCount(log.ID())
@@ -61,6 +65,18 @@ func (j *Judge) review(ctx context.Context) {
 			}
 		}
 	}
+}
+
+func (j *Judge) logsWithOpenHeads() map[head.LogID]bool {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	open := map[head.LogID]bool{}
+	for log, d := range j.logs {
+		if d.unresolved > 0 {
+			open[log] = true
+		}
+	}
+	return open
 }
 
 // pollIfRetired polls for open heads, and until the log has answered once. Its branch may end short of its

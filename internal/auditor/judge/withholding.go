@@ -157,10 +157,17 @@ const shownWithheld = 4
 
 // Withheld names heads that a log has long failed to prove, and whose proofs it still owes.
 func (j *Judge) Withheld(log head.LogID) (keys []feed.Key) {
+	var isClear bool
+	j.with(log, func(d *docket) { isClear = d.lacksNotices && d.unresolved == 0 })
+	if isClear {
+		return nil
+	}
 	var over []feed.Key
+	notices := 0
 	rules, listed := j.env.Directory.Get().Logs().ByID(log)
 	prefix := entry.Prefix(entry.KindWithheld, log)
 	j.Feed.Scan(prefix, kv.End(prefix), func(notice feed.Record) bool {
+		notices++
 		key := entry.As(entry.KindHead, notice.Key)
 		owed := !listed || source.Owes(rules, entry.SizeOf(key))
 		if record, held := j.Feed.Get(key); held && owed && ledger.VerdictOf(record) == ledger.Unresolved && !j.isProvisional(key) && !j.isLinkedByCalls(key) {
@@ -170,6 +177,7 @@ func (j *Judge) Withheld(log head.LogID) (keys []feed.Key) {
 		}
 		return len(keys) < shownWithheld
 	})
+	j.with(log, func(d *docket) { d.lacksNotices = notices == 0 })
 	if len(over) > 0 {
 		j.Feed.Remove(&kv.Batch{}, over...)
 	}

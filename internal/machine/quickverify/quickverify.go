@@ -7,6 +7,7 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"crypto/sha512"
+	"slices"
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
@@ -14,10 +15,16 @@ import (
 	"keelstone.example/treepollen/head"
 )
 
-// Logs returns the same logs, with this package's checks.
-func Logs(logs *head.Logs) *head.Logs { return logs.WithVerifiers(Ed25519, P256) }
+// quickLogs bounds the logs that get tables, at 40 or 92 KB for each key.
+const quickLogs = 128
 
-// Ed25519 is a head.Ed25519Verifier. Logs have few keys, so each gets a table like the base point's.
+// Logs returns the same logs, with this package's checks for those that may sign most often.
+func Logs(logs *head.Logs) *head.Logs {
+	busiest := slices.SortedStableFunc(slices.Values(logs.All()), func(a, b *head.Log) int { return b.HeadsPerHour - a.HeadsPerHour })
+	return logs.WithVerifiersFor(busiest[:min(len(busiest), quickLogs)], Ed25519, P256)
+}
+
+// Ed25519 is a head.Ed25519Verifier. Each key gets a table like the base point's.
 // It does all its preparation at once: if use did it, the time of a check would tell of earlier ones.
 func Ed25519(public ed25519.PublicKey) func(message, sig []byte) bool {
 	var key curve.EdwardsPoint

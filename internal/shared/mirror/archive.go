@@ -44,6 +44,7 @@ func (m *Mirror) noteLegacy() {
 	}
 	b.Set(m.shelf.key(kindFolding), peer.Encode(folds))
 	m.shelf.store.Write(&b)
+	m.hasLegacy.Store(m.legacy() > 0)
 }
 
 func (m *Mirror) wasFolding() bool {
@@ -163,7 +164,7 @@ func (a *Archives) Problem() string {
 
 // HasArchivesToTrade reports whether there is anything to give, or an archive was left for later.
 func (s *Set) HasArchivesToTrade() bool {
-	return s.archiveWaits.Load() || slices.ContainsFunc(s.allKept(), func(m *Mirror) bool { return m.legacy() > 0 })
+	return s.archiveWaits.Load() || slices.ContainsFunc(s.allKept(), func(m *Mirror) bool { return m.hasLegacy.Load() })
 }
 
 func callOnce[Request, Reply any](ctx context.Context, s *Set, method peer.Method[Request, Reply], to string, request Request) (Reply, error) {
@@ -196,6 +197,7 @@ func (m *Mirror) takeArchive(ctx context.Context, relay string, size int64) erro
 	b.Set(key, nil)
 	b.Set(m.shelf.key(kindLegacy), peer.Encode(max(size, m.legacy())))
 	m.shelf.store.Write(&b)
+	m.hasLegacy.Store(true)
 	return nil
 }
 

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"keelstone.example/treepollen/head"
-	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/machine/peer"
 )
@@ -35,30 +34,41 @@ func (m *Mirror) setAside(end tail) {
 	}
 }
 
-// keepLinks gets the links to the edges that were set aside, and to the pin, without which no new auditor could take this branch.
-func (m *Mirror) keepLinks(ctx context.Context) {
+// A linker gets the links to the edges that were set aside, and to the pin, without which no new auditor could take this branch.
+type linker struct {
+	*Mirror
+	// unhung has the edges that do not hang from the branch of that epoch yet.
+	unhung []rightEdge
+	epoch  int
+}
+
+func (l *linker) run(ctx context.Context) {
 	var failing backoff
-	unhung, epoch := m.asides(), m.Epoch()
-	for ; ctx.Err() == nil; clock.SleepOrWake(ctx, max(m.set.timing().Poll, failing.left()), m.set.env.Directory.Changed()) {
-		if now := m.Epoch(); now != epoch {
-			unhung, epoch, failing = m.asides(), now, backoff{}
+	for {
+		if now := l.Epoch(); now != l.epoch {
+			l.unhung, l.epoch, failing = l.asides(), now, backoff{}
 		}
-		if log, listed := m.log(); listed {
-			unhung = slices.DeleteFunc(unhung, func(edge rightEdge) bool { return m.hang(ctx, edge) })
-			tip, begun := m.Tip()
-			m.awaitsLink.Store(slices.ContainsFunc(unhung, func(edge rightEdge) bool {
-				if !begun { // A retired log, or a key that the directory has forgotten, holds nothing up.
-					return !log.Retired && m.set.hasChangedKeys(log)
-				}
-				return log.URL != "" && edge.Tail.Span.Hi <= tip.Size() // A larger one may be a thief's.
-			}))
-			hasPin := m.linkTo(ctx, log.Pin)
-			failing.note(begun && (len(unhung) > 0 || !hasPin))
+		log, listed := l.log()
+		if !listed {
+			return
+		}
+		l.unhung = slices.DeleteFunc(l.unhung, func(edge rightEdge) bool { return l.hang(ctx, edge) })
+		tip, begun := l.Tip()
+		l.awaitsLink.Store(slices.ContainsFunc(l.unhung, func(edge rightEdge) bool {
+			if !begun { // A retired log, or a key that the directory has forgotten, holds nothing up.
+				return !log.Retired && l.set.hasChangedKeys(log)
+			}
+			return log.URL != "" && edge.Tail.Span.Hi <= tip.Size() // A larger one may be a thief's.
+		}))
+		isDone := l.linkTo(ctx, log.Pin) && len(l.unhung) == 0
+		failing.note(begun && !isDone)
+		if isDone || !l.unlinked.raised.Wait(ctx, max(l.set.timing().Poll, failing.left())) {
+			return
 		}
 	}
 }
 
-// HangAsides makes at once the try that keepLinks repeats.
+// HangAsides makes at once the try that the linker repeats.
 func (m *Mirror) HangAsides(ctx context.Context) {
 	for _, edge := range m.asides() {
 		m.hang(ctx, edge)

@@ -52,7 +52,8 @@ func (s *Set) backfill(ctx context.Context) {
 
 // copyFrom takes pages for the logs in turn, and reports whether it may have more to take.
 func (s *Set) copyFrom(ctx context.Context, source string) (gained bool) {
-	for mirrors, began := s.all(), time.Now(); len(mirrors) > 0 && time.Since(began) < maxVisit; {
+	mirrors, _ := s.worthAsking(ctx, source, s.all(), false) // The next round asks another.
+	for began := time.Now(); len(mirrors) > 0 && time.Since(began) < maxVisit; {
 		m := mirrors[0]
 		more, err := m.copyPage(ctx, source)
 		if err != nil && !errors.Is(err, errUnlinked) {

@@ -29,7 +29,7 @@ func (m *Mirror) agedTip(v *view) head.Tree {
 	a := v.tips
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if now := time.Now(); listed && !v.shown.IsZero() && now.Sub(a.since) >= spreadPolls*m.set.interval(log) {
+	if now := time.Now(); listed && !v.shown.IsZero() && now.Sub(a.since) >= spreadPolls*m.interval(log) {
 		a.aged, a.aging, a.since = a.aging, v.shown.Tree(), now
 	}
 	return a.aged

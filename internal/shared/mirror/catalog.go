@@ -31,6 +31,12 @@ func (c *catalog) mayHave(at place) bool {
 	return !c.complete || bits != nil && bits[slot/64]>>(slot%64)&1 == 1
 }
 
+func (c *catalog) isEmpty() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.complete && len(c.children) == 0
+}
+
 func (c *catalog) note(at place, stored bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -79,23 +79,26 @@ func (s *Set) reclaim(ctx context.Context) {
 }
 
 // visit asks one auditor about each log that is owed, and reports whether any was.
-func (s *Set) visit(ctx context.Context, name string) (owed bool) {
-	for _, m := range s.all() {
-		key := m.shelf.key(kindVisit, []byte(name))
-		if _, ok := m.shelf.store.Get(key); !ok {
-			continue
-		}
-		owed = true
-		if err := m.copyCrumbs(ctx, name); errors.Is(err, errUnlinked) {
-			continue
-		} else if err != nil {
+func (s *Set) visit(ctx context.Context, name string) bool {
+	owed := slices.DeleteFunc(s.all(), func(m *Mirror) bool {
+		_, owes := m.shelf.store.Get(m.shelf.key(kindVisit, []byte(name)))
+		return !owes
+	})
+	worth, _ := s.worthAsking(ctx, name, owed, true) // The visits stay owed.
+	for _, m := range worth {
+		if err := m.copyCrumbs(ctx, name); err == nil {
+			m.endVisit(name)
+		} else if !errors.Is(err, errUnlinked) {
 			break
 		}
-		var done kv.Batch
-		done.Delete(key)
-		m.shelf.store.Write(&done)
 	}
-	return owed
+	return len(owed) > 0
+}
+
+func (m *Mirror) endVisit(auditor string) {
+	var done kv.Batch
+	done.Delete(m.shelf.key(kindVisit, []byte(auditor)))
+	m.shelf.store.Write(&done)
 }
 
 // copyCrumbs takes an auditor's old tiles of this one's ranges, and the roots at the ends of all others.

@@ -27,7 +27,7 @@ type dating struct {
 // date puts a polled head on the timeline. A stale answer does harm only if it is the first news for
 // long: the log's past would seem to have been signed since. It needs the lock.
 func (p *poller) date(log *head.Log, polled head.Head, age time.Duration) {
-	isFirst := time.Since(p.answered) > staleAge+2*p.set.interval(log)
+	isFirst := time.Since(p.answered) > staleAge+2*p.interval(log)
 	if isFirst {
 		p.floor = p.branch.size()
 	}

@@ -183,26 +183,25 @@ func (m *Mirror) land(ctx context.Context, flights []*flight, took func(patch)) 
 	return err
 }
 
-// meetStrangers links the branch to the tips that followers got from other auditors,
+// meetStranger links the branch to the tips that followers got from other auditors,
 // which in a log without tiles are sizes that this one never saw. A follower may
 // name any size, so only recent ones are asked about, and one in each poll.
-func (m *Mirror) meetStrangers(ctx context.Context) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case tree := <-m.strangers:
-			log, listed := m.log()
-			if _, known := m.RootAt(tree.N); known || !listed || !m.set.polls(log) {
-				continue
-			}
-			m.mu.Lock()
-			oldest, _ := m.timeline.sizeAt(clock.Now().Add(-denseFor))
-			m.mu.Unlock()
-			if tree.N >= oldest {
-				_ = m.Fetch(ctx, tree) // the follower will say so again
-				clock.Sleep(ctx, m.set.timing().Poll)
-			}
-		}
+func (m *Mirror) meetStranger(ctx context.Context) {
+	var tree head.Tree
+	select {
+	case tree = <-m.strangers:
+	default:
+		return
+	}
+	log, listed := m.log()
+	if _, known := m.RootAt(tree.N); known || !listed || !m.set.polls(log) {
+		return
+	}
+	m.mu.Lock()
+	oldest, _ := m.timeline.sizeAt(clock.Now().Add(-denseFor))
+	m.mu.Unlock()
+	if tree.N >= oldest {
+		_ = m.Fetch(ctx, tree) // the follower will say so again
+		clock.Sleep(ctx, m.set.timing().Poll)
 	}
 }

@@ -26,17 +26,13 @@ const (
 func (m *Mirror) fillGaps(ctx context.Context) {
 	var failures backoff
 	for {
-		wait := maxBackoff // damage makes gaps too, and raises no signal
-		if log, listed := m.log(); listed && m.set.polls(log) && source.HasTiles(log) {
-			owed := span{max(m.Began(), log.MinIndex), math.MaxInt64}
-			m.sweep(ctx, log, owed, &failures)
-			if m.lacks(owed) {
-				wait = max(failures.left(), m.set.interval(log))
-			} else {
-				failures = backoff{}
-			}
+		log, listed := m.log()
+		if !listed || !m.set.polls(log) || !source.HasTiles(log) {
+			return
 		}
-		if !m.unfilled.Wait(ctx, wait) {
+		owed := span{max(m.Began(), log.MinIndex), math.MaxInt64}
+		m.sweep(ctx, log, owed, &failures)
+		if !m.lacks(owed) || !m.unfilled.raised.Wait(ctx, max(failures.left(), m.interval(log))) {
 			return
 		}
 	}
@@ -54,7 +50,7 @@ func (m *Mirror) sweep(ctx context.Context, log *head.Log, entries span, failure
 			failures.note(false)
 		default:
 			failures.note(true)
-			wait = max(failures.left(), m.set.interval(log))
+			wait = max(failures.left(), m.interval(log))
 		}
 		if entries.Hi = asked; m.lacks(entries) && !clock.Sleep(ctx, wait) {
 			return

@@ -97,7 +97,7 @@ func (m *Mirror) isCurrent() bool {
 	log, listed := m.log()
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return !listed || m.set.polls(log) && time.Since(m.current) < spreadPolls*m.set.interval(log)
+	return !listed || m.set.polls(log) && time.Since(m.current) < spreadPolls*m.interval(log)
 }
 
 // ask makes one Follow call for some mirrors, and reports whether any moved.

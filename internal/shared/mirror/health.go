@@ -108,7 +108,7 @@ func (p *poller) report(ctx context.Context, polled head.Head, err error) {
 	case size >= old.Size || isDeclined(err) || source.IsPruned(err):
 		next = stall{}
 	case !p.reported.IsZero() && (!polled.IsZero() || !p.Offline()):
-		next.Lasted += min(now.Sub(p.reported), p.set.interval(log)+maxBackoff)
+		next.Lasted += min(now.Sub(p.reported), p.interval(log)+maxBackoff)
 	}
 	if p.reported.IsZero() {
 		defer close(p.tried)

@@ -35,8 +35,9 @@ type Mirror struct {
 
 	// polled carries heads from the poller to the callbacks.
 	polled chan head.Head
-	// These wake the goroutines of Run.
-	grew, hurried, unfilled clock.Signal
+	// A relay has only the first of these chores.
+	grew, polling, unfilled, unmet, unlinked *chore
+	hurried                                  clock.Signal
 	// tried is closed once the first poll has ended.
 	tried chan struct{}
 	// resumed is closed once an auditor has looked for its pledge.
@@ -47,6 +48,10 @@ type Mirror struct {
 	unsigned atomic.Pointer[head.Tree]
 	// formerPledge is the head of that tree, if a removed key verifies it.
 	formerPledge atomic.Pointer[head.Head]
+	// isIdle is set while polls show no growth.
+	isIdle atomic.Bool
+	// hasLegacy spares a read of the store.
+	hasLegacy atomic.Bool
 	// offPledge is set if the branch has passed them by.
 	offPledge atomic.Bool
 	// unbound is set while the pledge may be on a branch that this auditor has left.
@@ -147,6 +152,7 @@ func (m *Mirror) begin(tip head.Head, p patch) {
 	}
 	m.save()
 	m.warm()
+	m.unlinked.Raise()
 }
 
 // update runs change under the lock. If that reports success, update stores the

@@ -126,6 +126,7 @@ func (m *Mirror) extendBy(o offer, held spanSet) bool {
 	m.gaps.add(grown)
 	if m.closeGaps(o.hashes, held); m.gaps.overlaps(grown) {
 		m.set.gapped.Raise()
+		m.unfilled.Raise()
 	}
 	return true
 }

@@ -47,8 +47,8 @@ type poller struct {
 	dating
 	// heads and hashes back off apart: a log that withholds its hashes still has its heads compared.
 	heads, hashes backoff
-	// unlinked is why the last try to move the tip failed.
-	unlinked error
+	// unfollowed is why the last try to move the tip failed.
+	unfollowed error
 	// early is a head that came before its tiles, and is tried again. Without it,
 	// a log whose tiles always lag behind its head could never be followed.
 	early      head.Head
@@ -64,15 +64,20 @@ type poller struct {
 func (m *Mirror) Hurry() { m.hurried.Raise() }
 
 func (p *poller) run(ctx context.Context) {
+	if log, listed := p.log(); !listed || log.URL == "" {
+		return
+	}
 	if p.AwaitsPledge() {
 		clock.SleepOrWake(ctx, pledgeWait, p.resumed)
+	}
+	if offset := p.offset(firstPollWait); offset > 0 && p.awaitPledge(ctx) {
+		clock.Sleep(ctx, offset)
 	}
 	for hurried := false; p.awaitPledge(ctx); {
 		changed := p.set.env.Directory.Changed()
 		log, listed := p.log()
 		if !listed || log.URL == "" {
-			clock.SleepOrWake(ctx, 24*time.Hour, changed)
-			continue
+			return // Each edition starts it again.
 		}
 		if log.Retired {
 			p.pollIfHurried(ctx, log, changed)
@@ -83,12 +88,12 @@ func (p *poller) run(ctx context.Context) {
 		default:
 		}
 		p.poll(ctx, log)
-		interval, gap := p.set.interval(log), p.source(log).PollGap()
+		interval, gap := p.interval(log), p.source(log).PollGap()
 		var hurry <-chan time.Time
 		if !hurried && p.heads.since.IsZero() && p.hashes.since.IsZero() {
-			hurry = time.After(max(interval/4, gap))
+			hurry = time.After(max(p.set.usualInterval(log)/4, gap))
 		}
-		hurried = p.rest(ctx, time.After(p.set.untilTurn(interval, max(p.heads.left(), gap))), hurry, changed)
+		hurried = p.rest(ctx, time.After(p.untilTurn(interval, max(p.heads.left(), gap))), hurry, changed)
 	}
 }
 
@@ -97,7 +102,7 @@ func (p *poller) pollIfHurried(ctx context.Context, log *head.Log, changed <-cha
 	select {
 	case <-p.hurried:
 		p.poll(ctx, log)
-		p.rest(ctx, time.After(p.set.untilTurn(p.set.interval(log), p.heads.left())), nil, changed)
+		p.rest(ctx, time.After(p.untilTurn(p.interval(log), p.heads.left())), nil, changed)
 	case <-changed:
 	case <-ctx.Done():
 	}
@@ -148,14 +153,18 @@ func (p *poller) poll(ctx context.Context, log *head.Log) {
 	}
 	if behind && (p.hashes.left() == 0 || p.stallIsDue()) {
 		late := time.AfterFunc(hashesWait, func() { p.passOn(ctx, polled) })
-		p.unlinked = p.follow(source.Urgent(ctx), log, polled)
+		p.unfollowed = p.follow(source.Urgent(ctx), log, polled)
 		late.Stop()
-		p.hashes.note(unserved(p.unlinked) && !source.IsThrottled(p.unlinked) && p.reached() == size)
+		p.hashes.note(unserved(p.unfollowed) && !source.IsThrottled(p.unfollowed) && p.reached() == size)
 	}
 	if behind {
-		err = p.unlinked
+		err = p.unfollowed
 	} else if polled.Size() == size && !bare {
 		p.hashes, p.linked = backoff{}, time.Now()
+	}
+	p.noteIdle(polled, err)
+	if p.interval(log) > p.set.usualInterval(log) {
+		from.DropTiles()
 	}
 	p.report(ctx, polled, err)
 	p.passOn(ctx, polled)
@@ -171,6 +180,7 @@ func (p *poller) passOn(ctx context.Context, polled head.Head) {
 	}
 	select {
 	case p.polled <- polled:
+		p.grew.Raise()
 	case <-ctx.Done():
 	}
 }
@@ -264,7 +274,7 @@ func (p *poller) advance(ctx context.Context, log *head.Log, h head.Head) error 
 		return err
 	}
 	// Between two polls in a row, a log without tiles has nothing more to give.
-	missed := source.HasTiles(log) || time.Since(p.linked) > spreadPolls*p.set.interval(log)
+	missed := source.HasTiles(log) || time.Since(p.linked) > spreadPolls*p.interval(log)
 	if err := p.commit(base, h, fetched, missed); err != nil {
 		return err
 	}

@@ -11,7 +11,6 @@ import (
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/clock"
-	"keelstone.example/treepollen/internal/machine/kv"
 )
 
 // linkWait is how long a peer's hashes may fail to hang from this node's. Two tips of one branch
@@ -90,7 +89,11 @@ func (r *Refiller) From(ctx context.Context, source string, all bool) error {
 func (r *Refiller) refillAll(ctx context.Context, source string, all bool) error {
 	defer r.unlinked.Delete(source)
 	tips := firstTips{}
-	for left, began := r.set.allKept(), time.Now(); ; {
+	left, err := r.set.worthAsking(ctx, source, r.set.allKept(), all)
+	if err != nil {
+		return err
+	}
+	for began := time.Now(); ; {
 		var unlinked []*Mirror
 		for _, m := range left {
 			switch err := r.refill(ctx, m, source, all, tips); {
@@ -261,8 +264,6 @@ func (r *Refiller) refill(ctx context.Context, m *Mirror, source string, all boo
 	if err := cmp.Or(m.copyCrumbs(ctx, source), unreached); err != nil {
 		return err
 	}
-	var done kv.Batch
-	done.Delete(m.shelf.key(kindVisit, []byte(source)))
-	m.shelf.store.Write(&done)
+	m.endVisit(source)
 	return nil
 }

@@ -218,6 +218,7 @@ func (m *Mirror) newsFor(p Position, budget int) News {
 	case p.Tip != tip && !b.contains(p.Tip):
 		select {
 		case m.strangers <- p.Tip:
+			m.unmet.Raise()
 		default:
 		}
 		return News{Tip: m.shown.Bytes()}

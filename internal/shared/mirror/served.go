@@ -90,7 +90,7 @@ func (m *Mirror) StandsStill() bool {
 // Interval is the time between this auditor's polls.
 func (m *Mirror) Interval() time.Duration {
 	if log, listed := m.log(); listed {
-		return m.set.interval(log)
+		return m.interval(log)
 	}
 	return m.set.timing().Poll
 }
@@ -142,7 +142,8 @@ func (p *poller) latest(ctx context.Context, from *source.Source) (head.Head, er
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.served.note(polled.Tree()); insists {
+	p.served.note(polled.Tree())
+	if insists {
 		p.served.insisted = time.Now()
 	}
 	return polled, nil

@@ -1,9 +1,9 @@
 package mirror
 
 import (
-	"cmp"
 	"context"
 	"reflect"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -45,6 +45,7 @@ type Set struct {
 	env     host.Env
 	options Options
 	syncer  *syncer
+	crew    crew
 	cache   tileCache
 	spool   *spool
 	bridges *bridgeCache
@@ -58,6 +59,8 @@ type Set struct {
 	ranges         atomic.Pointer[string]
 	expectsPledges atomic.Bool
 	pledgesRead    atomic.Bool
+	// polled counts the logs that are polled.
+	polled atomic.Int64
 	// refilled is set once the auditor has taken the hashes of the others.
 	refilled atomic.Bool
 
@@ -93,6 +96,7 @@ func NewSet(env host.Env, options Options) *Set {
 		listLost.Handle(env.ForAuditors(), s.serveLost)
 		ListCrumbs.Handle(env.ForAuditors(), s.serveCrumbs)
 		askOpinions.Handle(env.ForAuditors(), s.serveOpinions)
+		survey.Handle(env.ForAuditors(), s.serveSurvey)
 		askOutlived.Handle(env.ForAuditors(), s.serveOutlived)
 	} else {
 		keepArchives(s)
@@ -142,13 +146,9 @@ func (s *Set) open(log *head.Log) *Mirror {
 		set:       s,
 		shelf:     shelf,
 		logger:    s.env.Log.With("origin", log.Origin),
-		polled:    make(chan head.Head, waitingHeads),
-		grew:      clock.NewSignal(),
 		hurried:   clock.NewSignal(),
-		unfilled:  clock.NewSignal(),
 		tried:     make(chan struct{}),
 		resumed:   make(chan struct{}),
-		strangers: make(chan head.Tree, 1),
 		intake:    rate.NewLimiter(intakeRate, intakeBurst),
 		tips:      new(agedTips),
 		wanted:    map[int64]time.Time{},
@@ -159,6 +159,12 @@ func (s *Set) open(log *head.Log) *Mirror {
 		timeline:  timeline{shelf: shelf},
 		current:   time.Now(),
 		served:    served{last: time.Now()},
+	}
+	m.grew = s.crew.newChore(m.announce)
+	if s.options.Auditor {
+		m.polled, m.strangers = make(chan head.Head, waitingHeads), make(chan head.Tree, 1)
+		m.polling, m.unfilled = s.crew.newChore((&poller{Mirror: m}).run), s.crew.newChore(m.fillGaps)
+		m.unmet, m.unlinked = s.crew.newChore(m.meetStranger), s.crew.newChore((&linker{Mirror: m, epoch: -1}).run)
 	}
 	m.load()
 	m.awaitsLink.Store(len(m.asides()) > 0)
@@ -174,11 +180,14 @@ func (s *Set) open(log *head.Log) *Mirror {
 func (s *Set) Run(ctx context.Context) {
 	var group sync.WaitGroup
 	defer must.Wait(&group)
+	s.crew.hire(func(work func(context.Context)) { group.Go(func() { work(ctx) }) })
+	defer s.crew.hire(nil)
 	group.Go(func() { s.backfill(ctx) })
 	if s.options.Auditor {
 		group.Go(func() { s.catchUp(ctx) })
 	} else {
 		group.Go(func() { s.follow(ctx) })
+		group.Go(func() { s.trim(ctx) })
 	}
 	if s.options.Auditor && s.options.Home != nil {
 		group.Go(func() { s.reclaim(ctx) })
@@ -186,10 +195,15 @@ func (s *Set) Run(ctx context.Context) {
 	running := map[*Mirror]bool{}
 	for {
 		changed := s.env.Directory.Changed()
+		logs := slices.Clone(s.env.Directory.Get().Logs().All())
+		s.polled.Store(int64(len(slices.DeleteFunc(logs, func(log *head.Log) bool { return !s.polls(log) }))))
 		for _, m := range s.allKept() {
 			if !running[m] {
 				running[m] = true
-				m.start(ctx, &group)
+				group.Go(func() { m.branch.catalog.read(ctx, m.shelf) })
+			}
+			for _, c := range []*chore{m.grew, m.polling, m.unfilled, m.unlinked} {
+				c.Raise()
 			}
 		}
 		select {
@@ -200,43 +214,10 @@ func (s *Set) Run(ctx context.Context) {
 	}
 }
 
-func (m *Mirror) start(ctx context.Context, group *sync.WaitGroup) {
-	group.Go(func() { m.announce(ctx) })
-	group.Go(func() { m.branch.catalog.read(ctx, m.shelf) })
-	if m.set.options.Auditor {
-		group.Go(func() { (&poller{Mirror: m}).run(ctx) })
-		group.Go(func() { m.fillGaps(ctx) })
-		group.Go(func() { m.meetStrangers(ctx) })
-		group.Go(func() { m.keepLinks(ctx) })
-		return
-	}
-	group.Go(func() {
-		for clock.Sleep(ctx, trimEvery) {
-			m.trim()
-		}
-	})
-}
-
 func (s *Set) timing() directory.Timing { return s.env.Directory.Get().Timing() }
-
-func (s *Set) interval(log *head.Log) time.Duration { return cmp.Or(log.Poll, s.timing().Poll) }
 
 // polls reports whether this node makes requests to log on a timer.
 func (s *Set) polls(log *head.Log) bool { return s.options.Auditor && log.URL != "" && !log.Retired }
-
-// untilTurn is the time to this auditor's first poll after a pause. The auditors' turns are spread
-// evenly over the network's interval, even for a log with a longer one, so that all find much the same head.
-func (s *Set) untilTurn(interval, pause time.Duration) time.Duration {
-	auditors := s.env.Directory.Get().Auditors()
-	rank := 0
-	for _, node := range auditors {
-		if node.Name < s.env.Self {
-			rank++
-		}
-	}
-	phase := min(interval, s.timing().Poll) / time.Duration(max(len(auditors), 1)) * time.Duration(rank)
-	return pause + interval - time.Duration(clock.Now().Add(pause-phase).UnixNano())%interval
-}
 
 // OtherAuditors names them in ring order.
 func (s *Set) OtherAuditors() (names []string) {
@@ -256,13 +237,11 @@ const maxLinger = 100 * time.Millisecond
 // announce shows what the poller has found, and makes the callbacks. It is apart
 // from the poller so that neither the disk nor a callback delays a poll.
 func (m *Mirror) announce(ctx context.Context) {
-	for {
+	for isFirst := true; ctx.Err() == nil && (isFirst || len(m.polled) > 0); isFirst = false {
 		var polled head.Head
 		select {
 		case polled = <-m.polled:
-		case <-m.grew:
-		case <-ctx.Done():
-			return
+		default:
 		}
 		m.mu.Lock()
 		linger := m.hidden() && !m.shown.IsZero()

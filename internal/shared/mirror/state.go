@@ -105,6 +105,7 @@ func (m *Mirror) restoreUnpinned(pledged head.Tree) bool {
 	m.logger.Info("the pin is no newer than the pledge, so the mirror keeps its tip")
 	m.branch.start(stored.tip, stored.hashes)
 	m.unpinned, m.began, m.gaps = nil, stored.began, stored.gaps
+	m.unfilled.Raise()
 	m.loadFirsthand()
 	return true
 }
@@ -168,6 +169,8 @@ func (m *Mirror) save() {
 	}
 	for _, lost := range b.catalog.takeDamage() {
 		m.addGap(lost)
+		m.unfilled.Raise()
+		m.unlinked.Raise()
 	}
 
 	var batch kv.Batch

@@ -2,6 +2,7 @@ package mirror
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"maps"
 	"slices"
@@ -111,6 +112,20 @@ func (m *Mirror) dueKey(due time.Time, place []byte) []byte {
 // short of the budget, past which it would fold heads to make room.
 func (s *Set) roomToFill() bool {
 	return s.env.FillWithHashes && s.env.Store.Size() < s.env.Budget()/8*7
+}
+
+// trim also goes through the mirrors of logs that have left the directory.
+func (s *Set) trim(ctx context.Context) {
+	for clock.Sleep(ctx, trimEvery) {
+		s.mu.RLock()
+		mirrors := slices.Collect(maps.Values(s.mirrors))
+		s.mu.RUnlock()
+		for _, m := range mirrors {
+			if ctx.Err() == nil {
+				m.trim()
+			}
+		}
+	}
 }
 
 // trim cuts down the tiles that are due. A relay that fills its budget takes only the oldest.

@@ -34,10 +34,14 @@ func (m *Mirror) Tip() (head.Head, bool) {
 
 // RootAt returns the branch's root at size, if the mirror has the hashes.
 func (m *Mirror) RootAt(size int64) (head.Hash, bool) {
-	if v := m.view.Load(); v.shows(size) {
-		return v.rootAt(size)
+	v := m.view.Load()
+	switch {
+	case !v.shows(size):
+		return head.Hash{}, false
+	case size == v.shown.Size():
+		return v.shown.Tree().Hash, true
 	}
-	return head.Hash{}, false
+	return v.rootAt(size)
 }
 
 // Prove returns the consistency proof between two sizes of the branch. It works

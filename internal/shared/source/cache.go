@@ -74,6 +74,13 @@ func (c *tileCache) drop(tile tlog.Tile) {
 	delete(c.tiles, position{tile.L, tile.N})
 }
 
+// DropTiles frees the memory of a log that is not expected to grow.
+func (s *Source) DropTiles() {
+	s.cache.mu.Lock()
+	defer s.cache.mu.Unlock()
+	s.cache.tiles = nil
+}
+
 // flightKey keeps a poll from waiting behind a question for the same tile.
 type flightKey struct {
 	tile   tlog.Tile

@@ -15,18 +15,22 @@ import (
 // each order of magnitude, and the one before it.
 type signedSizes struct {
 	mu    sync.Mutex
-	trees [64][2]head.Tree // by the length of the size in bits
+	trees map[int][2]head.Tree // by the length of the size in bits
 	most  head.Tree
 }
 
 func (s *signedSizes) note(tree head.Tree) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	switch pair := &s.trees[bits.Len64(uint64(tree.N))]; {
+	if s.trees == nil {
+		s.trees = map[int][2]head.Tree{}
+	}
+	length := bits.Len64(uint64(tree.N))
+	switch pair := s.trees[length]; {
 	case tree.N > pair[0].N:
-		pair[0], pair[1] = tree, pair[0]
+		s.trees[length] = [2]head.Tree{tree, pair[0]}
 	case tree.N < pair[0].N && tree.N > pair[1].N:
-		pair[1] = tree
+		s.trees[length] = [2]head.Tree{pair[0], tree}
 	}
 	if tree.N > s.most.N {
 		s.most = tree
