@@ -88,8 +88,6 @@ func (m *Mirror) linkTo(ctx context.Context, tree head.Tree) bool {
 	if log, listed := m.log(); !listed || log.URL == "" {
 		return false
 	}
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
 	return m.Fetch(ctx, tree) == nil
 }
 
