@@ -17,12 +17,13 @@ func (w *Witness) bindMirrors(heard []pledge.Claim) {
 	if d == w.resumedUnder && len(heard) == 0 {
 		return
 	}
+	largestHeard := pledge.LargestOfEach(heard)
 	for _, log := range d.Known().All() {
 		m := w.judge.Mirrors.Kept(log.ID())
 		if m == nil {
 			continue
 		}
-		claim := pledge.Largest(log.ID(), slices.Concat(w.chains[log.ID()], heard))
+		claim := pledge.Largest(log.ID(), append(slices.Clip(w.chains[log.ID()]), largestHeard[log.ID()]))
 		switch h, err := d.LogsFor(log.ID()).Open(claim.Checkpoint); {
 		case claim.IsOverruled(d, log) && (claim.Tree.N > 0 || !hasTip(m)):
 			m.Pin(log.Pin)

@@ -152,14 +152,21 @@ var (
 )
 
 func (w *Witness) serveCheckpoint(rw http.ResponseWriter, r *http.Request) {
-	for _, log := range w.env.Directory.Get().Logs().All() {
-		if hash := sha256.Sum256([]byte(log.Origin)); hex.EncodeToString(hash[:]) == r.PathValue("origin") {
-			note, err := w.latestNote(r.Context(), log.ID())
-			answer(rw, note, err)
-			return
-		}
+	log, listed := w.logOfHash(r.PathValue("origin"))
+	if !listed {
+		answer(rw, nil, errNeverCosigned)
+		return
 	}
-	answer(rw, nil, errNeverCosigned)
+	note, err := w.latestNote(r.Context(), log)
+	answer(rw, note, err)
+}
+
+// logOfHash finds a log by the hash of its origin, which begins with its ID.
+func (w *Witness) logOfHash(text string) (id head.LogID, listed bool) {
+	given, _ := hex.DecodeString(text) // The comparison catches any error.
+	copy(id[:], given)
+	log, listed := w.env.Directory.Get().Logs().ByID(id)
+	return id, listed && fmt.Sprintf("%x", sha256.Sum256([]byte(log.Origin))) == text
 }
 
 // latestNote returns a log's latest cosigned head. A pledge has no cosignature, so one from before the start is made again.

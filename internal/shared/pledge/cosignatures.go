@@ -104,13 +104,14 @@ func isCosignature(auditor ed25519.PublicKey, h head.Head, line []byte) bool {
 // withCosigned replaces the claims on each log of which a larger head has been cosigned. That head
 // extends all that were cosigned before it, and nothing else may link them any more.
 func (s *search) withCosigned(claims []Claim) (merged []Claim) {
+	largest := LargestOfEach(claims)
 	for _, c := range claims {
-		if s.cosigned[c.Log].Tree.N <= Largest(c.Log, claims).Tree.N {
+		if s.cosigned[c.Log].Tree.N <= largest[c.Log].Tree.N {
 			merged = append(merged, c)
 		}
 	}
 	for log, c := range s.cosigned {
-		if c.Tree.N > Largest(log, claims).Tree.N {
+		if c.Tree.N > largest[log].Tree.N {
 			merged = append(merged, c)
 		}
 	}

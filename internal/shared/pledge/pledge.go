@@ -117,6 +117,17 @@ func Largest(log head.LogID, claims []Claim) (largest Claim) {
 	return largest
 }
 
+// LargestOfEach is Largest for all logs at once.
+func LargestOfEach(claims []Claim) map[head.LogID]Claim {
+	largest := map[head.LogID]Claim{}
+	for _, c := range claims {
+		if c.Tree.N > largest[c.Log].Tree.N {
+			largest[c.Log] = c
+		}
+	}
+	return largest
+}
+
 func (p Pledge) message() []byte {
 	if p.Signature = nil; p.SignedAsArray {
 		return p.arrayMessage()
