@@ -89,10 +89,11 @@ func TestAPledgeSendsOnlyWhatChanged(t *testing.T) {
 			time.Sleep(time.Second)
 			h.sent.Store(0)
 			for size := int64(2); size <= 21; size++ {
-				if size == 10 { // It catches up with the next pledge.
-					h.boot(h.holders[0])
-				} else if size == 5 {
+				switch size {
+				case 5:
 					h.Crash(h.holders[0])
+				case 10: // It catches up with the next pledge.
+					h.boot(h.holders[0])
 				}
 				must.Do(book.Make(t.Context(), []Claim{claimOn(3, size), claimOn(4, 1)}))
 				time.Sleep(time.Second)
@@ -147,22 +148,27 @@ func TestHoldersHaveWholePledgesWhateverTheyMiss(t *testing.T) {
 						t.Fatalf("with one holder cut off: %v", err)
 					}
 					pledged[book.last.Mark] = maps.Clone(now)
-					synced := 0
-					for _, name := range h.holders {
-						stored := load(h.Disk(name).CrashImage(), h.key)
-						if genuine(h.key, stored).Mark != stored.Mark || !sameSizes(sizesOf(stored.Claims), pledged[stored.Mark]) {
-							t.Fatalf("%s has %+v, which was never pledged", name, stored)
-						}
-						if stored.Mark == book.last.Mark {
-							synced++
-						}
-					}
-					if synced < quorumOf(h.holders) || genuine(h.key, load(h.auditor.Store, h.key)).Mark != book.last.Mark {
-						t.Fatalf("%d holders have synced the pledge, or its auditor has not", synced)
-					}
+					h.wantSynced(book.last.Mark, pledged)
 				}
 			})
 		})
+	}
+}
+
+// wantSynced checks that every disk has a whole pledge, and a quorum the last.
+func (h *holding) wantSynced(last Mark, pledged map[Mark]map[head.LogID][]int64) {
+	synced := 0
+	for _, name := range h.holders {
+		stored := load(h.Disk(name).CrashImage(), h.key)
+		if genuine(h.key, stored).Mark != stored.Mark || !sameSizes(sizesOf(stored.Claims), pledged[stored.Mark]) {
+			h.t.Fatalf("%s has %+v, which was never pledged", name, stored)
+		}
+		if stored.Mark == last {
+			synced++
+		}
+	}
+	if synced < quorumOf(h.holders) || genuine(h.key, load(h.auditor.Store, h.key)).Mark != last {
+		h.t.Fatalf("%d holders have synced the pledge, or its auditor has not", synced)
 	}
 }
 
