@@ -5,9 +5,11 @@ import (
 	"testing"
 	"time"
 
+	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/blobs"
 	"keelstone.example/treepollen/internal/machine/host"
 	"keelstone.example/treepollen/internal/rig/simlog"
+	"keelstone.example/treepollen/internal/shared/api"
 )
 
 func (w *world) countedAt(names []string, metric string) (sum float64) {
@@ -41,21 +43,47 @@ func TestReplaysBeyondALinksShareEndAtTheFirstHopAndARivalAmongThemDoesNot(t *te
 	})
 }
 
+// poorWorld is a pagedWorld with one relay that has no room for pages.
+func poorWorld(t *testing.T) (w *world, log *simlog.Log, heads []head.Head, poor string) {
+	w, log, heads = pagedWorld(t, 8, simlog.Tiles, func(w *world) {
+		poor = w.relays[7]
+		w.Prepare = func(env *host.Env) {
+			if env.Self == poor {
+				env.Pages = limitedPages{blobs.In(env.Store), 0}
+			}
+		}
+	})
+	for _, name := range w.relays[:7] {
+		w.untilRecalled(name, heads)
+	}
+	return w, log, heads, poor
+}
+
+func TestHeirsSendUpAForkAndNoneOfTheHeadsInTheirPages(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w, log, heads, poor := poorWorld(t)
+		w.Traffic(w.relays[3:7], 5) // Only a relay with clients has fresh words of its neighbours.
+		time.Sleep(10 * time.Second)
+		w.Net.Partition(func(from, to string) bool { return from == poor && slices.Contains(w.auditors, to) })
+		fork, before := oldFork(log, heads[4].Size()), w.countedAt(w.relays[:7], "treepollen_road_first_offers_total")
+		for _, result := range w.HandInAll(poor, w.NewClient(), append(slices.Clip(heads), w.Open(fork.Note))...) {
+			if result.Status != api.Durable {
+				t.Fatalf("the answer is %+v", result)
+			}
+		}
+		w.Crash(poor)
+		w.exposed(2*time.Minute, fork)
+		time.Sleep(time.Minute)
+		if offers := w.countedAt(w.relays[:7], "treepollen_road_first_offers_total") - before; offers < 1 || offers > 7 {
+			t.Errorf("the heirs have offered %v heads", offers)
+		}
+	})
+}
+
 func TestARelayWithoutPagesGetsReceiptsForTheHeadsThatItsCarriersHaveInTheirs(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		const seconds, perSecond = 4, 8
-		var poor string
-		w, _, heads := pagedWorld(t, 8, simlog.Tiles, func(w *world) {
-			poor = w.relays[7]
-			w.Prepare = func(env *host.Env) {
-				if env.Self == poor {
-					env.Pages = limitedPages{blobs.In(env.Store), 0}
-				}
-			}
-		})
-		for _, name := range w.relays[:7] {
-			w.untilRecalled(name, heads)
-		}
+		w, _, heads, poor := poorWorld(t)
 		before := w.counted(poor, "treepollen_mix_receipts_total")
 		for range seconds * perSecond {
 			w.giveAll(poor, heads)

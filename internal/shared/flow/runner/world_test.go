@@ -29,6 +29,8 @@ type world struct {
 	relays, auditors int
 	// advance is none, as suits cores that take a tenth of a second for a head.
 	advance int
+	// almanac is what every relay has.
+	almanac Almanac
 	// judge is what every auditor does with a head.
 	judge atomic.Pointer[func(auditor string, job *Job)]
 	// judged and done count heads, and polls the calls to Backlog.
@@ -73,6 +75,7 @@ func (w *world) newRunner(env host.Env) *Runner {
 		Conflicts: func(h head.Head) bool { return h.Size() == fork.Size() },
 	}
 	if isRelay {
+		options.Almanac = w.almanac
 		options.Backlog = func(urgent bool, _ func(head.LogID) bool) (Pending, bool) { return w.next(backlogOf{env.Self, urgent}) }
 	} else {
 		options.Judge = func(job *Job) { w.judged.Add(1); (*w.judge.Load())(env.Self, job); job.Release() }
