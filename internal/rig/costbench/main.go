@@ -47,15 +47,15 @@ var rows = []row{
 }
 
 type options struct {
-	product, profiles    string
-	stores               string
-	ways                 []string
-	duration, history    time.Duration
-	relayCount, window   int
-	rate, nodeCores      int
-	firstCore, firstPort int
-	verbose              bool
-	spacing              int64
+	product, profiles      string
+	stores                 string
+	ways                   []string
+	duration, history, age time.Duration
+	relayCount, window     int
+	rate, nodeCores        int
+	firstCore, firstPort   int
+	verbose                bool
+	spacing                int64
 }
 
 func main() {
@@ -108,6 +108,7 @@ func parseFlags(args []string) (o options, chosen []row, err error) {
 		return nil
 	})
 	flags.DurationVar(&o.history, "history", scenario.Oldest, "the age of the oldest heads, and of the almanac, in the rows target and mature")
+	flags.DurationVar(&o.age, "age", 0, "how long a mature network runs before it is measured; a relay answers for the heads of that time without its pages")
 	flags.StringVar(&o.stores, "stores", "", "a folder that keeps the almanac's pages for later runs, on the file system of TMPDIR")
 	flags.IntVar(&o.window, "window", 6_000_000, "the public heads in a full window")
 	flags.Int64Var(&o.spacing, "spacing", 1, "entries from one old head to the next; from 256 up, each costs its log a tile")

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"keelstone.example/treepollen/internal/command/nodedir"
+	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/relay/library"
 	"keelstone.example/treepollen/internal/rig/past"
@@ -67,7 +68,7 @@ func (row standard) measure(ctx context.Context, b *bench) error {
 	if err == nil {
 		err = b.startNodes(ctx, slices.Concat(b.relays, b.auditors))
 	}
-	if err == nil {
+	if err == nil && clock.Sleep(ctx, b.age) {
 		err = b.warmUp(ctx, &visitors{world: b.world, stock: heads, relay: relay}, row.cold)
 	}
 	for _, w := range row.ways {
