@@ -1,19 +1,23 @@
 package relay
 
 import (
+	"math/bits"
+	"slices"
 	"sync"
 	"sync/atomic"
 
 	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/relay/intake"
 	"keelstone.example/treepollen/internal/shared/mirror"
 )
 
 const (
-	// provenAhead is how many of a log's latest settled heads get their proofs with each new grain.
-	provenAhead = 64
-	// That pays only if about busyAskers clients come for each grain.
-	busyAskers = 4 * provenAhead
+	// provenAhead bounds the latest settled heads, of all logs, that get their proofs with each new grain. At the target's rates they are
+	// those of the last hour, which are half of all that clients bring.
+	provenAhead = 4096
+	// A grain gets one proof for askersPerProof hand-ins since the last, and none for fewer than busyAskers.
+	askersPerProof, busyAskers = 8, 256
 )
 
 // A prover proves heads to the pollen. Those that most clients hold it proves ahead, all
@@ -22,36 +26,44 @@ type prover struct {
 	mirrors *mirror.Set
 	askers  atomic.Int64 // hand-ins that wanted proofs
 
-	mu   sync.Mutex
-	logs map[head.LogID]provenLog
+	mu     sync.Mutex
+	latest []settledTree
+	// askersAt has the count at each log's last grain.
+	askersAt map[head.LogID]int64
 }
 
-type provenLog struct {
-	latest []head.Tree
-	askers int64 // at its last grain
+type settledTree struct {
+	log  head.LogID
+	tree head.Tree
 }
 
 func (p *prover) noteSettled(h head.Head) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	log := p.logs[h.LogID()]
-	log.latest = append(log.latest[max(len(log.latest)+1-provenAhead, 0):], h.Tree())
-	p.logs[h.LogID()] = log
+	p.latest = append(p.latest[max(len(p.latest)+1-provenAhead, 0):], settledTree{h.LogID(), h.Tree()})
 }
 
 // ahead returns the proofs for a new grain.
 func (p *prover) ahead(to head.Head) intake.Proofs {
+	log, all := to.LogID(), p.askers.Load()
 	p.mu.Lock()
-	log, askers := p.logs[to.LogID()], p.askers.Load()
-	p.logs[to.LogID()] = provenLog{log.latest, askers}
+	latest, askers := p.latest, all-p.askersAt[log]
+	p.askersAt[log] = all
 	p.mu.Unlock()
-	if askers-log.askers < busyAskers {
+	if askers < busyAskers {
 		return nil
 	}
-	proofs := make(intake.Proofs, len(log.latest))
-	for _, from := range log.latest {
-		if proof, ok := p.prove(from, nil, intake.Grain{Head: to}); ok {
-			proofs.Add(from, proof)
+	// A finer number would let anybody count the relay's clients, by timing its answers.
+	most := 1 << bits.Len64(uint64(askers/askersPerProof))
+	proofs := intake.Proofs{}
+	var pacer clock.Pacer
+	for _, from := range slices.Backward(latest) {
+		if from.log != log || len(proofs) == most {
+			continue
+		}
+		pacer.Pace()
+		if proof, ok := p.prove(from.tree, nil, intake.Grain{Head: to}); ok {
+			proofs.Add(from.tree, proof)
 		}
 	}
 	return proofs

@@ -120,7 +120,7 @@ type encodedProof struct {
 
 // Add keeps a verified proof.
 func (p Proofs) Add(from head.Tree, proof head.Proof) {
-	p[from] = encodedProof{proof, appendProof(nil, proof)}
+	p[from] = encodedProof{proof, appendProof(make([]byte, 0, proofBytes(proof)), proof)}
 }
 
 // From returns the proof from a tree, or nil. The caller must not modify it.

@@ -10,6 +10,8 @@ import (
 	"keelstone.example/treepollen/internal/shared/api"
 )
 
+const encodedHash = 44
+
 // The common answers are written by hand: encoding/json takes longer over a proof
 // than the mirror takes to build it.
 
@@ -69,6 +71,11 @@ func (x *exchange) writeCollection(heads []api.Collected) {
 	}
 	b = append(b, "]}\n"...)
 	x.answer = b
+}
+
+// proofBytes is the most that appendProof adds.
+func proofBytes(proof head.Proof) int {
+	return len(`,"proof":[]`) + len(proof)*(encodedHash+len(`"",`))
 }
 
 // appendProof adds the member "proof", unless there is no proof.
