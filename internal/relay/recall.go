@@ -1,6 +1,8 @@
 package relay
 
 import (
+	"slices"
+
 	"keelstone.example/treepollen/evidence"
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/relay/intake"
@@ -94,7 +96,7 @@ func (r *Relay) ticketFor(in intake.HandIn, recalled []int, results []api.Result
 	t = r.tickets.name(t)
 	for _, i := range recalled {
 		grain, _ := in.Pollen.Of(in.Heads[i].LogID())
-		r.tickets.note(t, i, finding{bridge: &mirror.Bridge{From: in.Heads[i].Tree(), To: grain.Head.Tree(), Proof: results[i].Proof}})
+		r.tickets.note(t, i, finding{bridge: &mirror.Bridge{From: in.Heads[i].Tree(), To: grain.Head.Tree(), Proof: slices.Clone(results[i].Proof)}})
 	}
 	return t
 }

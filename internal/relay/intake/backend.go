@@ -64,7 +64,7 @@ type HandIn struct {
 	Heads []head.Head
 	// Among is set for a head that is read late, and counts those that were left unread with it.
 	Among int
-	// Recalled has what Recall found of each head, or is nil if it was not asked.
+	// Recalled has what Recall found of each head, or is nil if it was not asked. The backend copies any of its proofs that it keeps.
 	Recalled []almanac.Query
 	// Pollen is what the client wants proofs to, or nil if it wants none.
 	Pollen *Pollen

@@ -50,6 +50,7 @@ type exchange struct {
 	heads   []head.Head
 	// recalled has a query for each item, or is nil if the almanac was not asked.
 	recalled []almanac.Query
+	lookUps  *fewLookUps
 
 	status      int
 	contentType string

@@ -102,6 +102,7 @@ func (f *front) answer(request *fasthttp.RequestCtx) {
 	}
 	read := false
 	f.guard(func() { read = f.route(request, x) })
+	x.releaseLookUps() // The answer has its own copy, and a slow reader must hold no more than that.
 	if x.status == 0 {
 		x.fail(http.StatusInternalServerError, "internal error")
 	}

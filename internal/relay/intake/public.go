@@ -2,6 +2,7 @@ package intake
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"keelstone.example/treepollen/head"
@@ -12,6 +13,24 @@ import (
 
 // recallHeads are looked up in one turn. With their proofs, they are about the work of turnHeads checks.
 const recallHeads = 4 * turnHeads
+
+// fewLookUps is the memory of an ordinary hand-in's look-ups and proofs.
+type fewLookUps struct {
+	queries [turnHeads]almanac.Query
+	room    almanac.Room
+}
+
+var lookUps = sync.Pool{New: func() any { return new(fewLookUps) }}
+
+// releaseLookUps ends the life of the proofs in x.items.
+func (x *exchange) releaseLookUps() {
+	if l := x.lookUps; l != nil {
+		x.lookUps, x.recalled = nil, nil
+		clear(l.queries[:])
+		l.room.Clear()
+		lookUps.Put(l)
+	}
+}
 
 // findPublic finds the heads that need no signature check: in the table of settled heads, and then in the almanac.
 // What it leaves out, the backend looks up once it is verified.
@@ -26,16 +45,18 @@ func (d *desk) findPublic(x *exchange, logs *head.Logs, wantsProofs bool) {
 		return
 	}
 	defer timing.LookUp.Since(time.Now())
-	x.recalled = make([]almanac.Query, len(x.items))
 	if isFew {
-		d.recall(x.items, x.recalled)
+		x.lookUps, _ = lookUps.Get().(*fewLookUps)
+		x.recalled = x.lookUps.queries[:len(x.items)]
+		d.recall(x.items, x.recalled, &x.lookUps.room)
 		return
 	}
+	x.recalled = make([]almanac.Query, len(x.items))
 	for from, hasRoom := 0, true; from < len(x.items) && hasRoom; from += recallHeads {
 		to := min(from+recallHeads, len(x.items))
 		hasRoom = d.checks.do(x.from, turnBytes, func() {
 			d.lookUp(x.items[from:to], logs)
-			d.recall(x.items[from:to], x.recalled[from:to])
+			d.recall(x.items[from:to], x.recalled[from:to], nil)
 		})
 	}
 }
@@ -59,10 +80,10 @@ func (d *desk) lookUp(items []item, logs *head.Logs) {
 	}
 }
 
-func (d *desk) recall(items []item, queries []almanac.Query) {
+func (d *desk) recall(items []item, queries []almanac.Query, room *almanac.Room) {
 	for i := range items {
 		if items[i].head.IsZero() {
-			queries[i].Raw = items[i].checkpoint()
+			queries[i].Raw, queries[i].Room = items[i].checkpoint(), room
 		}
 	}
 	d.backend.Recall(queries)

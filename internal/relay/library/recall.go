@@ -58,7 +58,7 @@ func (l *Library) Recall(queries []almanac.Query) {
 			continue
 		}
 		if excerpt, err := l.shelf.excerpt(at.file, at.size, s.data[:], s.blocks[:]); err == nil {
-			q.Add(at.contents.Read(at.label, excerpt, at.log.Origin, at.size), at.page)
+			q.Add(at.contents.Read(at.label, excerpt.In(q.Room), at.log.Origin, at.size), at.page)
 		}
 		if q.Match(c.Logs()) {
 			l.recalled.Inc()

@@ -17,12 +17,20 @@ type Excerpt struct {
 	Blocks [][]byte
 	// index is nil if the excerpt has come from another node.
 	index *Index
+	room  *Room
+}
+
+// In returns the excerpt with a Room for what is read from it.
+func (e Excerpt) In(room *Room) Excerpt {
+	e.room = room
+	return e
 }
 
 // A Query asks for one head: a verified one, or else the bytes that a client has sent.
 type Query struct {
 	Raw  []byte
 	Head head.Head
+	Room *Room // may be nil
 	// Entry is set if a page has the head. Then so are Head, and Page, which names that page.
 	Entry *Entry
 	Page  Digest
@@ -100,6 +108,7 @@ type Entry struct {
 	contents *Contents
 	page     Range
 	path     path
+	room     *Room
 	// first spares Checkpoints an allocation.
 	first [1][]byte
 }
@@ -112,8 +121,8 @@ func (c *Contents) Read(label *Label, excerpt Excerpt, origin string, size int64
 			continue
 		}
 		if e == nil {
-			e = &Entry{contents: c, page: label.Range}
-			e.Checkpoints, e.path.hashes = e.first[:0], make([]head.Hash, 0, 1+bits.Len64(uint64(c.End.N))-min(lastPeak(size).Level, b.Level))
+			e = &Entry{contents: c, page: label.Range, room: excerpt.room}
+			e.Checkpoints, e.path.hashes = e.first[:0], e.room.take(1+bits.Len64(uint64(c.End.N))-min(lastPeak(size).Level, b.Level))
 			b.readPath(&e.path, size, label.Hash)
 			if !excerpt.index.knows(label, &e.path) && e.path.climb(b.Level) != label.Hash {
 				return nil
@@ -140,7 +149,7 @@ func (e *Entry) Prove(m *mirror.Mirror, to head.Tree) (head.Proof, bool) {
 	if edge == nil {
 		return nil, false
 	}
-	proof := make(head.Proof, 0, 1+len(edge.right)-e.path.level)
+	proof := head.Proof(e.room.take(1 + len(edge.right) - e.path.level))
 	for r := range steps(e.Tree.N, to.N) {
 		switch {
 		case r.Hi() > edge.begins:

@@ -228,7 +228,7 @@ func (x *Index) Excerpt(room [][]byte, size int64, read func(offset int64, lengt
 	if err != nil {
 		return Excerpt{}, err
 	}
-	return Excerpt{x.usual, x.appendBlocks(room[:0], data, first, end), x}, nil
+	return Excerpt{Usual: x.usual, Blocks: x.appendBlocks(room[:0], data, first, end), index: x}, nil
 }
 
 func (x *Index) appendBlocks(blocks [][]byte, data []byte, first, end int) [][]byte {
