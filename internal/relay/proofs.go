@@ -28,8 +28,14 @@ type prover struct {
 
 	mu     sync.Mutex
 	latest []settledTree
-	// askersAt has the count at each log's last grain.
-	askersAt map[head.LogID]int64
+	logs   map[head.LogID]provenLog
+}
+
+// A provenLog is what the prover did for a log's last grain.
+type provenLog struct {
+	to     head.Tree
+	proofs intake.Proofs
+	askers int64
 }
 
 type settledTree struct {
@@ -45,28 +51,32 @@ func (p *prover) noteSettled(h head.Head) {
 
 // ahead returns the proofs for a new grain.
 func (p *prover) ahead(to head.Head) intake.Proofs {
-	log, all := to.LogID(), p.askers.Load()
+	log, next := to.LogID(), provenLog{to: to.Tree(), proofs: intake.Proofs{}, askers: p.askers.Load()}
 	p.mu.Lock()
-	latest, askers := p.latest, all-p.askersAt[log]
-	p.askersAt[log] = all
+	latest, last := p.latest, p.logs[log]
 	p.mu.Unlock()
-	if askers < busyAskers {
-		return nil
+	most := 0
+	if askers := next.askers - last.askers; askers >= busyAskers {
+		most = 1 << bits.Len64(uint64(askers/askersPerProof)) // A finer number would let anybody count the relay's clients, by timing its answers.
 	}
-	// A finer number would let anybody count the relay's clients, by timing its answers.
-	most := 1 << bits.Len64(uint64(askers/askersPerProof))
-	proofs := intake.Proofs{}
 	var pacer clock.Pacer
 	for _, from := range slices.Backward(latest) {
-		if from.log != log || len(proofs) == most {
+		if from.log != log || len(next.proofs) == most {
 			continue
 		}
 		pacer.Pace()
-		if proof, ok := p.prove(from.tree, nil, intake.Grain{Head: to}); ok {
-			proofs.Add(from.tree, proof)
+		var via *mirror.Bridge // The last proof has the hashes that the mirror would read from the store.
+		if old := last.proofs.From(from.tree); old != nil {
+			via = &mirror.Bridge{From: from.tree, To: last.to, Proof: old}
+		}
+		if proof, ok := p.prove(from.tree, via, intake.Grain{Head: to}); ok {
+			next.proofs.Add(from.tree, proof)
 		}
 	}
-	return proofs
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.logs[log] = next
+	return next.proofs
 }
 
 // prove returns a verified proof from a tree to a head on the branch. The bridge may be nil.

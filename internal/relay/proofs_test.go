@@ -35,3 +35,34 @@ func TestOnlySettledHeadsAreProvenAhead(t *testing.T) {
 		}
 	})
 }
+
+func TestProofsAheadFollowThePollenAndTheLoad(t *testing.T) {
+	inWorld(t, roomyBudget, func(t *testing.T, w *world) {
+		const few = 2 * busyAskers / askersPerProof
+		first := w.door.Pollen().Grains[0].Head
+		time.Sleep(2 * few * 10 * time.Second)
+		grainAfter := func(askers int64) intake.Grain {
+			old := w.door.Pollen().Grains[0].Head
+			w.door.public.prover.askers.Add(askers)
+			w.within(30*time.Second, "the pollen moves", func() bool { return w.door.Pollen().Grains[0].Head.Size() > old.Size() })
+			return w.door.Pollen().Grains[0]
+		}
+		if grain := grainAfter(busyAskers); len(grain.Proofs) != few || grain.Proofs.From(first.Tree()) != nil {
+			t.Errorf("%d heads are proven ahead, want the latest %d", len(grain.Proofs), few)
+		}
+		for range 3 { // Each grain's proofs are made of the last one's.
+			grain := grainAfter(8 * busyAskers)
+			if grain.Proofs.From(first.Tree()) == nil {
+				t.Error("a busy relay leaves an older head out")
+			}
+			for from := range grain.Proofs {
+				if err := head.CheckConsistency(from, grain.Head.Tree(), grain.Proofs.From(from)); err != nil {
+					t.Error(err)
+				}
+			}
+		}
+		if grain := grainAfter(0); len(grain.Proofs) > 0 {
+			t.Error("a relay that has fallen idle proves ahead")
+		}
+	})
+}

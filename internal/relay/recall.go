@@ -57,7 +57,7 @@ func (r *Relay) answerFromAlmanac(q almanac.Query, pollen *intake.Pollen) (resul
 // Such a head is public, and if all of them went up, a restart would turn the network cold.
 func (r *Relay) putsOff(v *visit, i int) bool {
 	h := v.Heads[i]
-	if v.queries[i].Entry == nil || !r.library.IsStarting() || r.Conflicts(h.LogID(), h.Tree()) {
+	if v.queries[i].Entry == nil || !r.library.IsStarting() || r.Table().Has(h) || r.Conflicts(h.LogID(), h.Tree()) {
 		return false
 	}
 	v.results[i] = api.Result{Status: api.Retry, OverBudget: r.public.OverBudget(h.LogID())}

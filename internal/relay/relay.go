@@ -68,7 +68,7 @@ type Relay struct {
 // New makes a relay from what env's store holds.
 func New(env host.Env) *Relay {
 	p := &public{Ledger: ledger.New(env, ledger.Options{}), directory: env.Directory}
-	p.prover = prover{mirrors: p.Mirrors, askersAt: map[head.LogID]int64{}}
+	p.prover = prover{mirrors: p.Mirrors, logs: map[head.LogID]provenLog{}}
 	copies := home.NewHolder(env)
 	r := &Relay{env: env, clients: newTally(), heartbeat: p.Feed.Heartbeat, public: p, copies: copies, tickets: newTickets(env.MemoryFor(host.Tickets))}
 	r.library = library.New(env, p.Ledger)

@@ -51,7 +51,7 @@ func (d *desk) decide(ctx context.Context, x *exchange, pollen *Pollen) (ticket 
 	}
 	caughtUp := d.backend.Ready() // First, so that it speaks of these logs.
 	logs := d.backend.Logs()
-	d.findPublic(x, logs, pollen != nil) // In a mature network that finds 99 heads of 100.
+	d.findPublic(x, logs, pollen) // In a mature network that finds 99 heads of 100.
 	hasRoom := d.checkTheRest(x, logs)
 	if !d.shedUnread(x, hasRoom) {
 		return "", false

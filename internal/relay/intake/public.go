@@ -34,21 +34,25 @@ func (x *exchange) releaseLookUps() {
 
 // findPublic finds the heads that need no signature check: in the table of settled heads, and then in the almanac.
 // What it leaves out, the backend looks up once it is verified.
-func (d *desk) findPublic(x *exchange, logs *head.Logs, wantsProofs bool) {
+func (d *desk) findPublic(x *exchange, logs *head.Logs, pollen *Pollen) {
 	isFew := len(x.items) <= turnHeads
 	// Proofs are built outside the queue, so a client that wants many takes its turns for them here.
-	if isFew || !wantsProofs {
+	if isFew || pollen == nil {
 		d.lookUp(x.items, logs)
 	}
 	// A worker of the queue must not wait for the disk.
-	if !isFew && !d.backend.RecallsAtOnce() || !x.namesItsLogs() || d.flood.flooding(x.from, x.suspect) {
+	isQuick := d.backend.RecallsAtOnce()
+	if !isFew && !isQuick || !x.namesItsLogs() || d.flood.flooding(x.from, x.suspect) {
 		return
+	}
+	if !isQuick {
+		pollen = nil // No settled head is worth that wait.
 	}
 	defer timing.LookUp.Since(time.Now())
 	if isFew {
 		x.lookUps, _ = lookUps.Get().(*fewLookUps)
 		x.recalled = x.lookUps.queries[:len(x.items)]
-		d.recall(x.items, x.recalled, &x.lookUps.room)
+		d.recall(x.items, x.recalled, pollen, &x.lookUps.room)
 		return
 	}
 	x.recalled = make([]almanac.Query, len(x.items))
@@ -56,7 +60,7 @@ func (d *desk) findPublic(x *exchange, logs *head.Logs, wantsProofs bool) {
 		to := min(from+recallHeads, len(x.items))
 		hasRoom = d.checks.do(x.from, turnBytes, func() {
 			d.lookUp(x.items[from:to], logs)
-			d.recall(x.items[from:to], x.recalled[from:to], nil)
+			d.recall(x.items[from:to], x.recalled[from:to], pollen, nil)
 		})
 	}
 }
@@ -80,10 +84,13 @@ func (d *desk) lookUp(items []item, logs *head.Logs) {
 	}
 }
 
-func (d *desk) recall(items []item, queries []almanac.Query, room *almanac.Room) {
+// recall also asks for the settled heads whose proof to the pollen is not ready. A page gives that sooner than the mirror's store.
+func (d *desk) recall(items []item, queries []almanac.Query, pollen *Pollen, room *almanac.Room) {
 	for i := range items {
-		if items[i].head.IsZero() {
-			queries[i].Raw, queries[i].Room = items[i].checkpoint(), room
+		if h := items[i].head; h.IsZero() {
+			queries[i] = almanac.Query{Raw: items[i].checkpoint(), Room: room}
+		} else if grain, ok := pollen.Of(h.LogID()); ok && h.Size() < grain.Head.Size() && grain.Proofs.From(h.Tree()) == nil {
+			queries[i] = almanac.Query{Head: h, Room: room}
 		}
 	}
 	d.backend.Recall(queries)

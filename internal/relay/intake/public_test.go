@@ -21,12 +21,17 @@ type boundBackend struct {
 	*fakeBackend
 	bound []head.Head
 	slow  bool
+	// verified has the sizes of the verified heads that it was asked for.
+	verified []int64
 }
 
 func (b *boundBackend) RecallsAtOnce() bool { return !b.slow }
 
 func (b *boundBackend) Recall(queries []almanac.Query) {
 	for i := range queries {
+		if h := queries[i].Head; !h.IsZero() {
+			b.verified = append(b.verified, h.Size())
+		}
 		for _, bound := range b.bound {
 			if h, same := b.Logs().Reopen(queries[i].Raw, vouched.For(bound.Bytes())); same {
 				queries[i].Head, queries[i].Entry = h, new(almanac.Entry)
@@ -65,6 +70,25 @@ func TestManyPublicHeadsNeedNoCheckAndNoRoad(t *testing.T) {
 	r = startWithAlmanac(t, true, notes...)
 	if r.handIn(notes...).want(t, 200, repeat(api.Durable, len(notes))...); r.verified() != len(notes) {
 		t.Error("the queue's worker has waited for a slow disk")
+	}
+}
+
+func TestAQuickAlmanacIsAskedForSettledHeadsWithoutAProof(t *testing.T) {
+	for _, c := range []struct {
+		slow, pollen bool
+		want         []int64
+	}{{pollen: true, want: []int64{10}}, {slow: true, pollen: true}, {}} {
+		b := &boundBackend{fakeBackend: newFakeBackend(), slow: c.slow}
+		notes := [][]byte{note(10), note(20), note(30), note(40)}
+		b.settle(notes...)
+		b.setPollen(note(30))
+		grain := &b.Pollen().Grains[0]
+		grain.Proofs = Proofs{}
+		grain.Proofs.Add(noteLog.Tree(20), noteLog.Proof(20, 30))
+		x := exchangeOf(client(1), slices.Concat(notes...))
+		if startDesk(t, b).pollinate(t.Context(), x, wishes{pollen: c.pollen}); x.status != 200 || !slices.Equal(b.verified, c.want) {
+			t.Errorf("%+v: status %d, and the almanac was asked for %v", c, x.status, b.verified)
+		}
 	}
 }
 
