@@ -1,8 +1,8 @@
 // Package intake is a relay's front door: it reads hand-ins from clients,
 // verifies the heads, and passes them to a [Backend].
 //
-// Millions of clients hold the same few current heads. Those are found by their
-// bytes in a [Table] of settled heads, and need no signature check. The table is
+// desk.decide shows a hand-in's whole way. Nearly all heads are public: they are found by their
+// bytes in a [Table] of settled heads or in the almanac, and need no signature check. Both are
 // filled from public knowledge, never from a hand-in, so a log that probes relays
 // with a tag learns nothing from how soon it is answered.
 //
