@@ -44,14 +44,9 @@ func lean(ln net.Listener) net.Listener {
 func (l *leanListener) Close() error { return errors.Join(l.Listener.Close(), l.file.Close()) }
 
 func (l *leanListener) Accept() (net.Conn, error) {
-	waited := false
-	isReady := func(fd uintptr) bool {
-		ready := rawsocket.FD(fd).IsReady(unix.POLLIN)
-		waited = waited || !ready
-		return ready
-	}
 	for {
-		if l.raw.Read(isReady) != nil {
+		waited, err := awaitEvent(l.raw.Read, unix.POLLIN)
+		if err != nil {
 			return nil, net.ErrClosed
 		}
 		if s, err := l.take(); err != nil {

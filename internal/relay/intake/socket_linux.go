@@ -66,11 +66,24 @@ func (s *leanSocket) await(event int16, deadline time.Time) error {
 		return err
 	}
 	raw, _ := s.polled.SyscallConn() // It fails only without a file.
-	isReady := func(fd uintptr) bool { return rawsocket.FD(fd).IsReady(event) }
+	wait := raw.Write
 	if event == unix.POLLIN {
-		return raw.Read(isReady)
+		wait = raw.Read
 	}
-	return raw.Write(isReady)
+	_, err := awaitEvent(wait, event)
+	return err
+}
+
+// awaitEvent asks the system only before it waits: the poller has forgotten earlier events, but wakes it for the next.
+func awaitEvent(wait func(isReady func(fd uintptr) bool) error, event int16) (waited bool, err error) {
+	err = wait(func(fd uintptr) bool {
+		if waited {
+			return true
+		}
+		waited = !rawsocket.FD(fd).IsReady(event)
+		return !waited
+	})
+	return waited, err
 }
 
 func (s *leanSocket) Read(p []byte) (n int, err error) {
