@@ -38,6 +38,8 @@ Three runs each, in turn. A compiler shared the cores with the first. The last c
 
 The heirs' change by itself is the second row, and the share's is the rest of the first. Sixty relays with their pages did not fit those cores: that run collapsed before any change, and says nothing.
 
+At full size, in one run of `beyond-peak` with all of that hour's changes, homes got 1,700 heads a second in place of 9,100, and about 800 of those came straight from liars. Auditors took 9 cores in place of 17.
+
 ## How much was the rig's
 
 The rig's homes know none of the history. Homes that had run for months would have every hash, and would keep each replayed head for the window.

@@ -39,10 +39,13 @@ Each row is one run with 100 forks of each shape. The tails rest on a few forks,
 
 Old forks show the waves' part alone, and it is small at these sizes, where trips are shorter. The medians ahead of the log show the polls' part alone.
 
+At full size, with the replays gone too, a head stayed 0.15 s at its home in place of 0.31, and the typical trip took 0.61 s in place of 0.89. Of 278 forks, half were out in 1.2 s and the last in 3.3 s, against 1.7 and 5.9.
+Those are one run each of `beyond-peak` and `ramp-peak`, which differ in their loads. The three slowest forks had each been swallowed once, and repeated 1 to 2 s later. A quiet relay's few trips include the opening of their links, which probably explains the 2 s.
+
 ## Marks
 
 Each new old head is counted by up to six auditors, and its home called them twice a second. Among 80 auditors that is several calls for each head. Marks now wait half a second for each eight auditors, unless they are many.
-A tagging log's past hour is thus reported up to 5 s later at full size.
+A tagging log's past hour is thus reported up to 5 s later at full size. Marks took 440 calls a second there; they were not counted before.
 
 ## Handing records back
 
@@ -54,3 +57,15 @@ With `-surge-on long-slices -surge 2x60,0.67x40`, one run each, in the last 40 s
 | Pulls' frames at a relay each second; their share of its CPU | 149; 21% | 59; 8% |
 | Greetings' | 115; 8% | under 3% |
 | Frames of all nodes for a hand-in; CPU | 70; 8.7 ms | 49; 7.7 ms |
+
+## What an auditor still spends
+
+In that run an auditor took 11% of a core, at every load. Three auditors' profiles are flat, and the heads' own functions are under a fifth.
+
+| Part | Share, or calls a second from all auditors | Why it stays |
+|---|---|---|
+| `/v1/status` | 11% | The rig's observer asks for it. |
+| Look-ups, which ask every auditor | 1,400 calls | The checker makes them. |
+| Bringing blocks to the other auditors; polling for them | 1,400 and 1,500 calls; taking blocks is 5% | That is 18 blocks a second, for 1.3 new heads and one fork. By reading, several auditors publish each new head, since their turns are closer than a block's way. Letting every fourth publish first would save about 0.6 of a core by calculation, and bring young heads down 40 ms later. It was not built. |
+| Rounds | 800 calls, and 1,800 from relays | Fewer rounds delay every fork. |
+| The review of open heads | 4% | |
