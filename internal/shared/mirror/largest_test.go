@@ -22,6 +22,8 @@ func TestTheLargestHonestMessagesArrive(t *testing.T) {
 	peertest.Carries(t, GetHashes, HashesRequest{Spans: make(spanSet, maxSpans)}, *row(2 * pageHashes))
 	peertest.Carries(t, ListCrumbs, CrumbsRequest{}, make([]int64, crumbsPage))
 	peertest.Carries(t, askOpinions, anchors, make([]opinion, peertest.Logs))
+	held := holding{IsKnown: true, Size: head.MaxTreeSize, SomeGaps: slices.Repeat(spanSet{{head.MaxTreeSize, head.MaxTreeSize}}, surveyedGaps)}
+	peertest.Carries(t, survey, surveyRequest{make([]head.LogID, surveyedAtOnce), true}, slices.Repeat([]holding{held}, surveyedAtOnce))
 	peertest.Carries(t, listLost, struct{}{}, make([]head.LogID, peertest.Logs))
 	peertest.Carries(t, archiveSizes, struct{}{}, make([]extent, peertest.Logs))
 	peertest.Carries(t, archivePut, archivePage{Row: row(2 * pageHashes).stored()}, true)

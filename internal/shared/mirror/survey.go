@@ -12,7 +12,7 @@ import (
 // Hashes are copied with a few calls for each log. Of thousands of logs, nearly all have nothing to copy, and a survey tells which.
 
 // survey says in brief what an auditor has of each of some logs.
-const survey peer.Method[[]head.LogID, []holding] = "mirror.survey"
+const survey peer.Method[surveyRequest, []holding] = "mirror.survey"
 
 const (
 	// Up to fewLogs are asked about without a survey.
@@ -20,6 +20,11 @@ const (
 	surveyedAtOnce = 1024
 	surveyedGaps   = 4
 )
+
+type surveyRequest struct {
+	Logs        []head.LogID
+	WithDigests bool
+}
 
 // A holding is what an auditor has of one log. The zero value says nothing.
 type holding struct {
@@ -33,7 +38,8 @@ type holding struct {
 	Digest head.Hash
 }
 
-func (s *Set) serveSurvey(ctx context.Context, from string, logs []head.LogID) ([]holding, error) {
+func (s *Set) serveSurvey(ctx context.Context, from string, request surveyRequest) ([]holding, error) {
+	logs := request.Logs
 	if len(logs) > surveyedAtOnce {
 		return nil, errBadRequest
 	}
@@ -43,13 +49,13 @@ func (s *Set) serveSurvey(ctx context.Context, from string, logs []head.LogID) (
 	holdings := make([]holding, len(logs))
 	for i, log := range logs {
 		if m := s.Kept(log); m != nil {
-			holdings[i] = m.holding()
+			holdings[i] = m.holding(request.WithDigests)
 		}
 	}
 	return holdings, nil
 }
 
-func (m *Mirror) holding() holding {
+func (m *Mirror) holding(withDigest bool) holding {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	b := m.branch
@@ -58,7 +64,7 @@ func (m *Mirror) holding() holding {
 	}
 	m.save() // which turns damage into gaps
 	h := holding{IsKnown: true, Size: b.size(), SomeGaps: slices.Clone(m.gaps[:min(len(m.gaps), surveyedGaps)])}
-	if b.catalog.isEmpty() {
+	if withDigest && b.catalog.isEmpty() {
 		h.Digest = sha256.Sum256(peer.Encode([]any{b.tip.Tree(), rightEdge{m.stored.edge, b.tail}}))
 	}
 	return h
@@ -66,7 +72,7 @@ func (m *Mirror) holding() holding {
 
 // gainsFrom reports whether an auditor that has theirs may have hashes for this mirror's gaps, or with all, any that it lacks.
 func (m *Mirror) gainsFrom(theirs holding, all bool) bool {
-	own := m.holding()
+	own := m.holding(all)
 	switch {
 	case !theirs.IsKnown:
 		return true
@@ -90,7 +96,7 @@ func (s *Set) worthAsking(ctx context.Context, auditor string, mirrors []*Mirror
 		for i, m := range some {
 			logs[i] = m.shelf.log
 		}
-		holdings, err := callOnce(ctx, s, survey, auditor, logs)
+		holdings, err := callOnce(ctx, s, survey, auditor, surveyRequest{logs, all})
 		if err != nil {
 			return nil, err
 		}

@@ -252,9 +252,9 @@ func (p *pace) cut(l *lane, stated time.Duration, now time.Time) {
 		p.rate, p.gain = max(backOff*p.recent, 1), firstGain
 	}
 	// The longer the pause that a refusal costs, the more slowly the limit is probed.
-	cost := min(max(stated, time.Second), maxPause) / time.Second
+	cost := int(min(max(stated, time.Second), maxPause).Seconds())
 	p.gain /= float64(cost)
-	p.round, p.forgetAt, p.next = p.round+1, now.Add(cost*memory), now
+	p.round, p.forgetAt, p.next = p.round+1, now.Add(time.Duration(cost)*memory), now
 	if stated > 0 {
 		return
 	}
