@@ -95,7 +95,7 @@ func TestALogThatKeepsToTheEndOfItsPauseIsNotReported(t *testing.T) {
 
 func TestOneLongPauseForTheTipsHashesGetsNoLogReported(t *testing.T) {
 	simulate(t, func(t *testing.T) {
-		w, log := oldWorld(t, 3, 2, simlog.RFC6962)
+		w, log := oldWorld(t, 3, 1, simlog.RFC6962)
 		w.Amend(func(spec *directory.Spec) { spec.Timing.Withholding = 10 * time.Second })
 		w.behind(func() front {
 			var asked atomic.Bool

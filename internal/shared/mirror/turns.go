@@ -25,7 +25,8 @@ func (m *Mirror) interval(log *head.Log) time.Duration {
 	if !m.isIdle.Load() || log.Poll > 0 {
 		return usual
 	}
-	return usual * max(min(time.Duration(m.set.polled.Load()+manyLogs-1)/manyLogs, idleAfter/usual), 1)
+	times := min((m.set.polled.Load()+manyLogs-1)/manyLogs, int64(idleAfter/usual))
+	return usual * time.Duration(max(times, 1))
 }
 
 // noteIdle takes a log for idle from its first poll on, or a start would poll all at the full rate.
