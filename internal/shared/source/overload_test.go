@@ -142,9 +142,8 @@ func TestARequestTimeoutIsNoMissingTile(t *testing.T) {
 // connectOver reaches a log through the nodes' own transport.
 func connectOver(t *testing.T, log *simlog.Log, dial dialFunc) (*Source, *head.Logs) {
 	direct := func(*http.Request) (*url.URL, error) { return nil, nil }
-	transport := newTransport(network{dial: dial, proxy: direct}, nil)
-	t.Cleanup(transport.CloseIdleConnections)
-	return connect(t, log, transport)
+	t.Cleanup(func() { time.Sleep(time.Hour) }) // All connections end, also those of pools that were replaced.
+	return connect(t, log, newTransport(network{dial: dial, proxy: direct}, nil))
 }
 
 func TestAStatusCountsThoughItsBodyIsMislabelled(t *testing.T) {
