@@ -71,6 +71,7 @@ A profile of the busiest of twelve relays, before look-ups were made a seventh c
 - **One bad round stopped settling.** The settler used the test by which custody frees a head, which wants words newer than the last round that found too few. A flood of waiting hand-ins kept every word too old, and the pollen stood still. An independent check found it.
 - **A liar that always had more** was called 50 times a second for ever. The same check found that.
 - **Remembering the last neighbours that made a margin** took `BenchmarkHasSpareCopies` from 0.91 to 1.06 µs down to 0.68 to 0.78. That is 1% of a hand-in, and half of the rest is two maps that miss the cache. It was thrown away.
+  At full size the same test was 5 to 6% of a busy relay. One map for its own keys and its neighbours', and no look at the directory, then took it from 0.93 to 1.13 µs down to 0.50 to 0.64, in three runs each in turn.
 - **The newest key came last** when a neighbour vouched for thousands at once. A round now waits for the rest of a list, rather than seal its head.
 - **A head without its margin asked all neighbours,** which showed two liars when it was handed in ([K970](bugs/k970-withheld-word.md)).
 

@@ -31,7 +31,7 @@ func (h *Heartbeat) Holders(key Key) (nodes []directory.Node) {
 	r := h.ring()
 	h.mu.RLock()
 	defer h.mu.RUnlock()
-	for _, name := range h.holdersOf(nil, key, r, func(*neighbour) bool { return true }) {
+	for _, name := range h.holdersOf(nil, h.holders.byKey[key], r, func(*neighbour) bool { return true }) {
 		node, _ := r.under.Node(name)
 		nodes = append(nodes, node)
 	}
@@ -42,15 +42,15 @@ func (h *Heartbeat) isHeld(key Key, spare int, counts func(*neighbour) bool) boo
 	r := h.ring()
 	h.mu.RLock()
 	defer h.mu.RUnlock()
-	names := h.holdersOf(make([]string, 0, MostAsked), key, r, counts)
-	return len(names) >= r.quorum.Total+spare && r.quorum.IsMetBy(names) && h.own.has(key)
+	set := h.holders.byKey[key]
+	names := h.holdersOf(make([]string, 0, MostAsked), set, r, counts)
+	return set&ownBit != 0 && len(names) >= r.quorum.Total+spare && r.quorum.IsMetBy(names)
 }
 
 // holdersOf needs h.mu.
-func (h *Heartbeat) holdersOf(names []string, key Key, r *ring, counts func(*neighbour) bool) []string {
-	set := h.holders.byKey[key]
+func (h *Heartbeat) holdersOf(names []string, set uint64, r *ring, counts func(*neighbour) bool) []string {
 	for _, n := range h.vouching {
-		if set&n.bit != 0 && counts(n) && !n.conn.Closed() && r.has(n.name) {
+		if set&n.bit != 0 && counts(n) && !n.conn.Closed() && (n.chosenFrom == r || r.has(n.name)) {
 			names = append(names, n.name)
 		}
 	}

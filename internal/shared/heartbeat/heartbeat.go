@@ -64,7 +64,7 @@ func New(env host.Env, stalled func() bool) *Heartbeat {
 	h := &Heartbeat{
 		env: env, stalled: stalled, own: newInventory(), shares: peer.NewShares(servedRate, servedAtOnce),
 		load: loadMeter{stirred: clock.NewSignal()}, due: clock.NewSignal(), heard: clock.NewSignal(),
-		holders: holders{byKey: map[Key]uint64{}}, neighbours: map[string]*neighbour{}, rounds: rounds{advanced: make(chan struct{})},
+		holders: holders{byKey: map[Key]uint64{}, taken: ownBit}, neighbours: map[string]*neighbour{}, rounds: rounds{advanced: make(chan struct{})},
 	}
 	Beat.Handle(env.Mux, h.serve)
 	return h
@@ -84,10 +84,21 @@ func (h *Heartbeat) Run(ctx context.Context) {
 }
 
 // Vouch tells neighbours that something is on this relay's disk, verified and synced.
-func (h *Heartbeat) Vouch(key Key) { h.own.add(key) }
+func (h *Heartbeat) Vouch(key Key) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.own.add(key) {
+		h.holders.byKey[key] |= ownBit
+	}
+}
 
 // Withdraw undoes Vouch.
-func (h *Heartbeat) Withdraw(key Key) { h.own.remove(key) }
+func (h *Heartbeat) Withdraw(key Key) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.own.remove(key)
+	h.holders.put(key, h.holders.byKey[key]&^ownBit)
+}
 
 // Vouches reports whether this relay does.
 func (h *Heartbeat) Vouches(key Key) bool { return h.own.has(key) }

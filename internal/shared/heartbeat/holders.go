@@ -5,6 +5,9 @@ import (
 	"math/bits"
 )
 
+// ownBit is this relay's own in holders, so that the door needs one look-up for a key.
+const ownBit = 1
+
 // holders says of each key which neighbours vouch for it. Most have the same keys, so they share one map, with a bit each.
 type holders struct {
 	byKey map[Key]uint64

@@ -29,13 +29,15 @@ func newInventory() *inventory {
 	return &inventory{run: rand.Uint64() | 1, numbers: map[Key]uint64{}}
 }
 
-func (v *inventory) add(key Key) {
+// add reports whether there was room.
+func (v *inventory) add(key Key) bool {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if v.numbers[key] == 0 && len(v.numbers) < MaxKeys {
 		v.last++
 		v.numbers[key], v.list = v.last, append(v.list, numberedKey{v.last, key})
 	}
+	return v.numbers[key] != 0
 }
 
 func (v *inventory) remove(key Key) {

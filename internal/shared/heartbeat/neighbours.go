@@ -34,6 +34,8 @@ const (
 // A neighbour has one call at a time. It needs Heartbeat.mu.
 type neighbour struct {
 	name string
+	// chosenFrom spares the door a look at the directory.
+	chosenFrom *ring
 	holding
 	cursor  Cursor
 	hasMore bool
@@ -123,7 +125,7 @@ func (h *Heartbeat) freshQuorums(keys []Key) (bits uint64) {
 	r, now := h.ring(), time.Now()
 	counts := func(n *neighbour) bool { return n.isFresh(now) && n.down.IsZero() && slices.Contains(h.asked, n) }
 	for _, key := range keys {
-		names := h.holdersOf(make([]string, 0, MostAsked), key, r, counts)
+		names := h.holdersOf(make([]string, 0, MostAsked), h.holders.byKey[key], r, counts)
 		if !r.quorum.IsMetBy(names) {
 			return 0
 		}
@@ -203,6 +205,7 @@ func (h *Heartbeat) choose() {
 			n = &neighbour{name: node.Name, reading: rate.NewLimiter(rate.Every(Period), callsPerList)}
 			h.neighbours[n.name] = n
 		}
+		n.chosenFrom = r
 		if !n.calling.IsZero() && now.Sub(n.calling) >= lateAfter {
 			n.down = now
 		}
