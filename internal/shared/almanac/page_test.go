@@ -175,7 +175,9 @@ func FuzzPage(f *testing.F) {
 	f.Add(page[:length-4], page[length:len(page)-4])
 	f.Fuzz(func(t *testing.T, header, block []byte) {
 		block = appendChecksum(slices.Clone(block), 0)
-		_, _ = Unbind(append(appendChecksum(slices.Clone(header), 0), block...), log.Origin(), Hashes{})
+		whole := append(appendChecksum(slices.Clone(header), 0), block...)
+		_, _ = ParseIndex(whole)
+		_, _ = Unbind(whole, log.Origin(), Hashes{})
 		label := &c.Labels[len(c.Labels)-1]
 		if e := c.Read(label, Excerpt{Blocks: [][]byte{block}}, log.Origin(), label.Range.Lo()+1); e != nil && e.Tree != log.Tree(e.Tree.N) {
 			t.Errorf("the excerpt gives %v", e.Tree)
