@@ -18,8 +18,10 @@ import (
 //
 // A heavy source's heads never reach the disk. They wait in the pool, and are the first to be evicted.
 const (
-	// While clients are turned away, such work has one part in lateParts of a core.
+	// The pool's reader has one part in lateParts of a core.
 	lateParts = 16
+	// The spool's has less while clients are turned away. Each of its heads costs the road several times as much again.
+	spoolParts, spoolPartsIfPressed = 6, 48
 	// So many batches are looked up together, since a look-up may wait for the disk.
 	batchesAtOnce = 16
 	// A look-up counts as lookUpWork. Its own time is mostly a wait, if pages are not in memory.
@@ -66,6 +68,7 @@ func (d *desk) spool(batches []batch) {
 			d.metrics.dropped.Inc()
 		}
 	}
+	d.late.spooled.Raise()
 }
 
 func (d *desk) readPool(ctx context.Context, guard func(run func())) {
@@ -78,7 +81,7 @@ func (d *desk) readPool(ctx context.Context, guard func(run func())) {
 		at, batches := d.late.take(batchesAtOnce, isDue)
 		switch {
 		case len(batches) == 0:
-			d.late.added.Wait(ctx, latePause)
+			d.late.added.Wait(ctx, pauseIf(d.late.isEmpty()))
 			pacer = clock.Pacer{}
 		case at.isLight() && at.conflicts():
 			guard(func() { d.read(batches, &pacer) })
@@ -94,7 +97,6 @@ func (d *desk) readPool(ctx context.Context, guard func(run func())) {
 }
 
 func (d *desk) readSpool(ctx context.Context, guard func(run func())) {
-	var pacer clock.Pacer
 	spool := d.backend.Spool()
 	for ctx.Err() == nil {
 		var batches []batch
@@ -103,15 +105,27 @@ func (d *desk) readSpool(ctx context.Context, guard func(run func())) {
 				batches = append(batches, batch{among: turnHeads, heads: record})
 			}
 		}
-		rest := latePause
-		if len(batches) > 0 {
-			guard(func() { rest = (lateParts - 1) * d.read(batches, &pacer) })
+		if len(batches) == 0 {
+			d.late.spooled.Wait(ctx, pauseIf(spool.Bytes() == 0))
+			continue
 		}
-		if len(batches) == 0 || d.late.isPressed() {
-			clock.Sleep(ctx, rest)
-			pacer = clock.Pacer{}
+		parts := spoolParts
+		if d.late.isPressed() {
+			parts = spoolPartsIfPressed
 		}
+		guard(func() {
+			worked := d.read(batches, new(clock.Pacer))
+			clock.Sleep(ctx, time.Duration(parts-1)*worked)
+		})
 	}
+}
+
+// pauseIf spares an idle relay its wake-ups. Heads that wait for room must ask again.
+func pauseIf(idle bool) time.Duration {
+	if idle {
+		return time.Hour
+	}
+	return latePause
 }
 
 // read mixes the heads that are valid, and not in the almanac. It returns how long it worked, apart from its waits.

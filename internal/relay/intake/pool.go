@@ -5,6 +5,7 @@ import (
 	"hash/maphash"
 	"math/bits"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
 
@@ -79,9 +80,10 @@ type sender struct {
 // A pool holds the heads that were turned away unread. When it is full, it evicts those of the lowest priority.
 type pool struct {
 	dropped prometheus.Counter
-	added   clock.Signal
-	senders *fair.Tally[sender]
-	seed    maphash.Seed
+	// spooled is raised when batches have gone on to the spool.
+	added, spooled clock.Signal
+	senders        *fair.Tally[sender]
+	seed           maphash.Seed
 
 	mu    sync.Mutex
 	free  int
@@ -99,7 +101,7 @@ type recent struct {
 
 func newPool(memory int, dropped prometheus.Counter) *pool {
 	return &pool{
-		dropped: dropped, added: clock.NewSignal(), senders: fair.NewTally[sender](), seed: maphash.MakeSeed(),
+		dropped: dropped, added: clock.NewSignal(), spooled: clock.NewSignal(), senders: fair.NewTally[sender](), seed: maphash.MakeSeed(),
 		free: memory * 3 / 4, kept: make([]recent, memory/4/recentBytes),
 	}
 }
@@ -176,6 +178,12 @@ func (p *pool) take(most int, isDue func(priority, batch) bool) (at priority, ba
 		}
 	}
 	return 0, nil
+}
+
+func (p *pool) isEmpty() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return !slices.ContainsFunc(p.lines[:], func(line []batch) bool { return len(line) > 0 })
 }
 
 // isPressed reports whether the door is turning ordinary clients away.
