@@ -187,6 +187,9 @@ func (b *Book) send(ctx context.Context, holder string, a Amendment) (held Held,
 		return held, err
 	}
 	held, err = Amend.Call(ctx, b.env.Net, holder, a)
+	if held.Number > b.draft.number() { // This process may come from a snapshot of its memory. Put finds that out.
+		held.Number = 0
+	}
 	if err == nil && held.Lost == 0 && held.Number < a.Pledge.Mark.Number {
 		err = errBehind
 	}

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"keelstone.example/treepollen/head"
@@ -260,6 +261,35 @@ func TestAPledgeThatIsSignedWholeStillBindsAndIsReplaced(t *testing.T) {
 				t.Errorf("recalled %v", sizesOf(recalled))
 			}
 			time.Sleep(time.Second)
+		}
+	})
+}
+
+// A machine that is resumed from a snapshot of its memory goes on in the same life.
+func TestAProcessThatGoesBackInTimeRecallsItsLaterPledges(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		h := newHolding(t)
+		book, _ := h.newLife()
+		last, signed := book.last, book.draft.signed
+		for size := range int64(5) {
+			must.Do(book.Make(t.Context(), []Claim{claimOn(1, 1+size)}))
+		}
+		time.Sleep(time.Second)
+		synctest.Wait()
+		book.last, book.draft.signed, book.draft.logs, book.draft.size = last, signed, nil, 0
+		book.env.Store = kv.NewMemory()
+		if book.Make(t.Context(), []Claim{claimOn(1, 2)}) == nil {
+			t.Fatal("it pledges size 2 after size 5")
+		}
+		time.Sleep(time.Second)
+		claims := must.Get(book.Recall(t.Context()))
+		if size := Largest(claimOn(1, 0).Log, claims).Tree.N; size != 5 {
+			t.Fatalf("it recalls size %d", size)
+		}
+		must.Do(book.Make(t.Context(), append(claims, claimOn(2, 1))))
+		time.Sleep(time.Second)
+		if _, recalled := h.newLife(); len(recalled) != 2 {
+			t.Errorf("the next life recalls %v", sizesOf(recalled))
 		}
 	})
 }
