@@ -89,3 +89,13 @@ None depends on how the network answers, and each hand-in is timed from when it 
 Signing old heads is 38% of a client, and a sixth of its machine. A table of all 12.8 million signatures would save that for 1.2 GB. Six drivers in each site are simpler, and give more.
 
 The old record, read again by driver, answers the question that it had left open. The ten or eleven drivers that kept up had 99.99% acknowledged in 2 s, at 110,000 and at 160,000. The network was then offered a twelfth or a sixth less than that.
+
+## Passing clients on
+
+With those changes 17 drivers were never 0.25 s late in a run that rose to 300,000 a second. Ten minutes later, on the same machines, one driver's host took 70% of its time. It did not collapse, but it ran up to 10 s late, and a run at 110,000 failed with 94.6% in time. The other 16 had 99.998%.
+Its observer was behind the same starved tunnel, so forks seemed to take 2 s to spread.
+
+Choosing drivers beforehand cannot help: that one had lost nothing while it bound its history. More and smaller drivers only meet more hosts. So a driver that is 250 ms late now divides its next 30 s among the others.
+Arrivals have no memory, so it need only name a share and a span of time. If another driver's answer is missing, it also plays that part itself.
+
+This was tried only on loopback, once: of three drivers, one was stopped for 0.5 s in every 0.55 s. It passed its clients on twice in 40 s, 299 of 300 a second were offered, and all were acknowledged in 2 s.

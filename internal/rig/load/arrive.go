@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"keelstone.example/treepollen/internal/machine/clock"
 )
 
 const (
@@ -21,16 +23,29 @@ const (
 // runnable counts the hand-ins of this process that wait for nothing but a core.
 var runnable atomic.Int64
 
-// arrive is a Poisson process at a share of the scenario's rate. A driver that is short of CPU
+// arrive is a Poisson process for a span. A driver that is short of CPU
 // falls behind it, which counts in each latency. A slow network does not hold it up.
-func (c *Clients) arrive(ctx context.Context, random *rand.Rand, share float64) {
+func (c *Clients) arrive(ctx context.Context, random *rand.Rand, span Span) {
 	const longestGap = 100 * time.Millisecond // then the rate is looked up again
 	s := c.config.Plan.Scenario
 	var start time.Time
-	for due := time.Now(); ; {
-		gap := random.ExpFloat64() / (share * s.Load.RateAt(due.Sub(c.config.Zero)))
+	var passed Span
+	clock.Sleep(ctx, time.Until(span.From))
+	for due := span.From; ; {
+		gap := random.ExpFloat64() / (span.Share * s.Load.RateAt(due.Sub(c.config.Zero)))
 		step := time.Duration(min(gap, longestGap.Seconds()) * float64(time.Second))
 		due = due.Add(step)
+		if passed.Share == 0 && ctx.Err() == nil && time.Since(due) >= passAt {
+			passed = c.passOn(ctx, span)
+		}
+		if passed.Share > 0 && due.After(passed.From) {
+			due, passed = passed.To, Span{}
+			clock.Sleep(ctx, time.Until(due))
+			continue
+		}
+		if due.After(span.To) {
+			return
+		}
 		if ctx.Err() == nil && time.Since(due) < giveUpAfter {
 			start = startOf(due, start.Add(step/catchUp), time.Now())
 			time.Sleep(time.Until(start))

@@ -33,16 +33,13 @@ func TestOwedHandInsStartAtABoundedRate(t *testing.T) {
 
 // The driver gets no core during the whole duration.
 func TestHandInsThatADriverNeverStartedCountAsLate(t *testing.T) {
-	relay := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		_, _ = io.WriteString(w, answerFor(must.Get(io.ReadAll(r.Body)), "durable"))
-	}))
-	defer relay.Close()
+	url := durableRelay(t)
 	c, _ := newClients(t, `version = 1
 warmup = "0s"
 duration = "1s"
 network = { relays = 3, auditors = 1, standard_logs = 0 }
 log = [{ name = "only", size = 100 }]
-load = { rate = 1000 }`, 1, func(int) string { return relay.URL })
+load = { rate = 1000 }`, 1, func(int) string { return url })
 	ctx, cancel := context.WithCancel(t.Context())
 	runnable.Add(maxRunnable)
 	time.AfterFunc(time.Until(c.end()), func() {
@@ -55,4 +52,36 @@ load = { rate = 1000 }`, 1, func(int) string { return relay.URL })
 	if sum.Offered < 800 || sum.Shed != sum.Offered || SumSeconds(c.Seconds()).Late != sum.Offered {
 		t.Errorf("of about 1,000 hand-ins that were due: %+v", sum.Counts)
 	}
+}
+
+func TestALateDriverPassesArrivalsOnAndTheLoadStaysTheSame(t *testing.T) {
+	const text = `version = 1
+warmup = "0s"
+duration = "6s"
+network = { relays = 3, auditors = 1, standard_logs = 0 }
+log = [{ name = "only", size = 100 }]
+load = { rate = 250 }`
+	url := durableRelay(t)
+	other, _ := newClients(t, text, 1, func(int) string { return url })
+	late, _ := newClients(t, text, 1, func(int) string { return url })
+	other.config.Zero = late.config.Zero
+	whole := Span{Share: 1, From: late.config.Zero, To: late.end()}
+	late.config.Pass = func(ctx context.Context, span Span) { other.arrive(ctx, other.config.Plan.Rand("other"), span) }
+	time.Sleep(time.Until(whole.From.Add(2 * passAt)))
+	late.arrive(t.Context(), late.config.Plan.Rand("late"), whole)
+	late.handIns.Wait()
+	other.handIns.Wait()
+
+	own, taken := SumSeconds(late.Seconds()).Offered, SumSeconds(other.Seconds()).Offered
+	if taken == 0 || own+taken < 1350 || own+taken > 1650 {
+		t.Errorf("of about 1,500 hand-ins the late driver played %d, and the other %d", own, taken)
+	}
+}
+
+func durableRelay(t *testing.T) (url string) {
+	relay := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		_, _ = io.WriteString(w, answerFor(must.Get(io.ReadAll(r.Body)), "durable"))
+	}))
+	t.Cleanup(relay.Close)
+	return relay.URL
 }

@@ -10,6 +10,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
@@ -51,6 +52,8 @@ type Config struct {
 	Zero    time.Time        // the end of the warm-up
 	// Acknowledged is told of each head in the sample that an honest relay acknowledges.
 	Acknowledged func(head []byte)
+	// Pass, if set, must have some driver Take the span that this one is too late for.
+	Pass func(context.Context, Span)
 }
 
 // Clients is a population of clients.
@@ -68,6 +71,7 @@ type Clients struct {
 	underWay  atomic.Int64
 	tickets   tickets
 	handIns   sync.WaitGroup
+	taken     chan Span
 }
 
 type relay struct {
@@ -81,7 +85,7 @@ type relay struct {
 // New prepares the clients. It opens no connection.
 func New(config Config) *Clients {
 	planned := config.Plan.Relays()
-	c := &Clients{config: config, relayOdds: newZipf(len(planned)), logOdds: newZipf(len(config.Plan.Logs))}
+	c := &Clients{config: config, taken: make(chan Span), relayOdds: newZipf(len(planned)), logOdds: newZipf(len(config.Plan.Logs))}
 	c.patience, c.follows = patienceOf(config.Plan.Scenario), config.Plan.Follows()
 	for _, l := range config.Plan.Logs {
 		c.histories = append(c.histories, c.newHistory(l))
@@ -117,9 +121,19 @@ func (c *Clients) Run(ctx context.Context) {
 	}
 	var all sync.WaitGroup
 	clocks := 1 + int(s.Load.PeakRate())/len(c.config.Plan.Drivers)/ratePerClock
-	for i := range clocks {
+	play := func(i int, span Span) {
 		random := c.config.Plan.Rand(fmt.Sprint("arrivals ", c.config.Machine, " ", i))
-		all.Go(func() { c.arrive(ctx, random, 1/float64(clocks*len(c.config.Plan.Drivers))) })
+		all.Go(func() { c.arrive(ctx, random, span) })
+	}
+	for i := range clocks {
+		play(i, Span{Share: 1 / float64(clocks*len(c.config.Plan.Drivers)), From: time.Now(), To: begin.Add(math.MaxInt64)})
+	}
+	for i := clocks; ctx.Err() == nil; i++ {
+		select {
+		case span := <-c.taken:
+			play(i, span)
+		case <-ctx.Done():
+		}
 	}
 	all.Wait()
 	c.handIns.Wait()

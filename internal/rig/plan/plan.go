@@ -221,6 +221,19 @@ func (p *Plan) DriverURL(machine int) string {
 	return "http://" + p.Machines[machine].address(slices.Index(p.Drivers, machine))
 }
 
+// SpanPort returns where a driver takes the clients of others that are late. Drivers that share a host have none.
+func (p *Plan) SpanPort(machine int) (listen, url string) {
+	hosts := map[string]bool{}
+	for _, driver := range p.Drivers {
+		hosts[p.Machines[driver].Host] = true
+	}
+	if len(hosts) < max(2, len(p.Drivers)) {
+		return "", ""
+	}
+	offset := (slices.Index(p.Drivers, machine) + 1) % len(p.Drivers) // The next driver uses it only on its own host.
+	return p.Machines[machine].listen(offset), "http://" + p.Machines[machine].address(offset)
+}
+
 // Ports returns how many ports the run takes, from each machine's first.
 func (p *Plan) Ports() int { return len(p.Drivers) + len(p.Nodes)*portsPerNode + 1 }
 

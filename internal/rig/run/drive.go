@@ -17,6 +17,7 @@ func (m *machine) drive(ctx context.Context) (err error) {
 	m.watch.Store(&observer)
 	visitors := newCrew(ctx)
 	visitors.start(m.clients.Run)
+	visitors.start(m.takeSpans)
 	m.startTags(visitors)
 	m.startFloods(visitors)
 	err = m.settle(ctx)

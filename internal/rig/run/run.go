@@ -203,7 +203,11 @@ func (c *crew) stop() {
 }
 
 func (m *machine) play(ctx context.Context) error {
-	m.clients = load.New(load.Config{Plan: m.Plan, Machine: m.Machine, Logs: m.logs, Records: m.records, Zero: m.zero, Acknowledged: m.acknowledged})
+	clients := load.Config{Plan: m.Plan, Machine: m.Machine, Logs: m.logs, Records: m.records, Zero: m.zero, Acknowledged: m.acknowledged}
+	if listen, _ := m.Plan.SpanPort(m.Machine); listen != "" {
+		clients.Pass = m.passSpan
+	}
+	m.clients = load.New(clients)
 	defer m.clients.Close()
 	stage := newCrew(ctx)
 	measure := m.startMeasuring(stage)
