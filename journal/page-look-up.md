@@ -57,6 +57,16 @@ A wait is needed only if a client's head can change what is in the system's cach
 Those are single runs. The 4 µs are the processor's cache, which the wait used to hide. To hide them again costs the wait, or as much spinning as the look-up takes.
 A prober has one try, since its own probe fills that cache. So they stay, as a stated limit. The slow disk is only simulated.
 
+**At full size, most relays still waited.** In a minute at 110,000 hand-ins a second, only a fifth of the relays' 10 s intervals had no wait, a quarter had some, and the rest waited throughout.
+A few machines never waited. On the others the wait came more often as the run went on, though each had 16 GiB or more. Profiles show next to no reads from the disk, so only a small, cold part had left the cache.
+The cause is not known: nobody recorded those machines' memory. Linux also reclaims cache to make room for large allocations, which their 60,000-byte packets need.
+The wait and its timer were about 2 to 3% of a relay's profile there, beside the wake-ups.
+
+| Not built, since neither could be tried at that size | Its price |
+|---|---|
+| Having the system fetch the missing parts while few probes miss | About 0.3 s of CPU for each lap (calculated), and a disk that never rests where memory is really short |
+| Waiting only once a twentieth of the probes miss | As many of the tags would show their victims. |
+
 Two guesses were wrong. A read with `RWF_NOWAIT` does start the disk, and reads ahead, so files are opened for random access. And a virtual disk sometimes finishes before that call returns. Such a block stays in the cache.
 
 ## A restart
@@ -83,7 +93,7 @@ The door checks its own block at each look-up, so damage never gives a wrong ans
 the same block within three hours. Even then every other relay has the page.
 
 Scrubbing had a worse fault. It read the system's cache, so a relay with enough memory never saw its disk's damage. It now reads past the cache.
-Evicting each page first was simpler, but the rig's relays share their files, and would have taken that for a lack of memory.
+Evicting each page first was simpler, and was in the first run at full size. But the rig's relays share their files, and could take that for a lack of memory.
 
 ## The largest messages
 
@@ -109,4 +119,4 @@ Eight relays and three auditors, one run each:
 ## Left
 
 - Planning still looks up every page in each round: 0.09% of a core at a quiet relay, which is 5% of its work. Some log's contents change in nearly every round, so only planning each log apart would help.
-- A relay with too little memory for the cache pays for a timer with each hand-in.
+- A relay pays for a timer with each hand-in once any probe misses. Only scrubbing brings cold pages back, in up to three hours.
