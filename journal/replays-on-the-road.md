@@ -45,8 +45,15 @@ At full size, in one run of `beyond-peak` with all of that hour's changes, homes
 The rig's homes know none of the history. Homes that had run for months would have every hash, and would keep each replayed head for the window.
 In the profile of an auditor in the first run, asking the log, making proofs and taking copies were about a third of its time, so roughly that much of a replay's cost at auditors was the rig's. Frames, checks and receipts are not, and neither is any of its cost at relays.
 
+## A share at the exits was wrong
+
+At first a carrier's link to an exit had an even share too, ten heads a second at full size, and the full-size run above had it. A review showed by arithmetic that liars who spread their replays fill those links.
+An exit cannot tell whose heads it drops, so an honest relay without pages would have lost up to 95% of its offers with them. That share is gone. It held back little, since a liar can offer to auditors directly.
+By calculation homes now get up to 1,000 more heads a second from the rig's liars; that was not run. The small network has one row, so its figures stand.
+
 ## Left
 
 - **The gain rests on the liars' aim.** The rig's liars send most of their heads through three relays. One that spreads 1,000 a second over all carriers has each carried as before, as the last column shows, and so would one that sent them all to auditors. The rig's liars are unchanged, and they count a refused head as delivered.
-- A replay with other bytes, such as a further signature line, passes the first hop at the cost of a check. That hop passes on the usual form.
+- A replay with other bytes, such as a further signature line, is carried.
+- The share of an exit that has no auditor, at the relay which stands in, is still common to all whose heads it carries.
 - Replays of heads that are too young for a page are carried.

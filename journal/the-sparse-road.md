@@ -24,7 +24,7 @@ An honest head that loses this race is public as unresolved until the next poll.
 ## Gains
 
 The time until the first auditor holds a fork, in the simulation, with 80 ms round trips between all nodes, 24 auditors, 5% liars who swallow everything, and 200 to 250 old heads a second.
-Each row is one run with 100 forks of each shape. The tails rest on a few forks, and differ by 0.4 s between runs of the same code.
+A row is one run unless it says so, with 100 forks of each shape. The tails rest on a few forks, and differ by 0.4 s between runs of the same code.
 
 | Relays | Code | Old: half, 97%, last | Ahead of the log: half, 97%, last | The road's frames |
 |---|---|---|---|---|
@@ -34,6 +34,7 @@ Each row is one run with 100 forks of each shape. The tails rest on a few forks,
 | | that, and a poll that falls short | 0.72, 1.58, 2.14 | 1.28, 1.76, 2.28 | 34,000 |
 | | waves only in company, and a poll that falls short | 0.74, 1.78, 1.84 | 1.30, 2.22, 2.46 | 35,900 |
 | | the same, again | 0.72, 1.76, 1.88 | 1.30, 2.34, 2.54 | 35,500 |
+| | waves only in company, and others' polls: the range of eight runs | 0.70-0.74, 1.04-1.80, 1.66-2.12 | 1.00-1.04, 1.92-2.14, 2.04-2.32 | not counted |
 | 132, in two rows | before | 0.86, 2.64, 2.72 | 1.54, 3.14, 3.42 | 58,900 |
 | | waves only in company, and others' polls | 0.84, 2.30, 2.80 | 1.12, 2.22, 2.36 | 58,100 |
 
@@ -65,7 +66,7 @@ In that run an auditor took 11% of a core, at every load. Three auditors' profil
 | Part | Share, or calls a second from all auditors | Why it stays |
 |---|---|---|
 | `/v1/status` | 11% | The rig's observer asks for it. |
-| Look-ups, which ask every auditor | 1,400 calls | The checker makes them. |
+| Look-ups, which ask every auditor | 1,400 calls | The checker makes them: 8,300 in `mature`. Asking only the homes would miss the heads that stand-ins have. |
 | Bringing blocks to the other auditors; polling for them | 1,400 and 1,500 calls; taking blocks is 5% | That is 18 blocks a second, for 1.3 new heads and one fork. By reading, several auditors publish each new head, since their turns are closer than a block's way. Letting every fourth publish first would save about 0.6 of a core by calculation, and bring young heads down 40 ms later. It was not built. |
 | Rounds | 800 calls, and 1,800 from relays | Fewer rounds delay every fork. |
 | The review of open heads | 4% | |
