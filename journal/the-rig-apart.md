@@ -31,7 +31,7 @@ Nine relays and nine auditors at 300 a second on four cores, three runs each in 
 | Frames | 14.9, 14.9, 15.0 | 6.0, 5.9, 5.7 |
 | Auditors' CPU, ms | 2.5, 2.5, 2.7 | 2.0, 2.2, 1.8 |
 
-So a look-up costs about 16 frames and 1 ms. The checker follows at most 100 heads a second, which at 11,000 hand-ins is under 0.02 ms for each.
+So a look-up costs about 16 frames and 1 ms among nine auditors. Among 80 it later proved to be 160 frames. The checker follows at most 100 heads a second, which at 11,000 hand-ins is under 0.02 ms for each.
 The switch is off unless a scenario sets it, since the checker then sees less. The polls that time forks stay in the cost.
 
 ## A history, once
@@ -95,7 +95,7 @@ The old record, read again by driver, answers the question that it had left open
 With those changes 17 drivers were never 0.25 s late in a run that rose to 300,000 a second. Ten minutes later, on the same machines, one driver's host took 70% of its time. It did not collapse, but it ran up to 10 s late, and a run at 110,000 failed with 94.6% in time. The other 16 had 99.998%.
 Its observer was behind the same starved tunnel, so forks seemed to take 2 s to spread.
 
-Choosing drivers beforehand cannot help: that one had lost nothing while it bound its history. More and smaller drivers only meet more hosts. So a driver that is 250 ms late now divides its next 30 s among the others.
+Choosing drivers beforehand cannot help: that one had lost under 15% while it bound its history. More and smaller drivers only meet more hosts. So a driver that is 250 ms late now divides its next 30 s among the others.
 Arrivals have no memory, so it need only name a share and a span of time. If another driver's answer is missing, it also plays that part itself.
 
 This was tried only on loopback, once: of three drivers, one was stopped for 0.5 s in every 0.55 s. It passed its clients on twice in 40 s, 299 of 300 a second were offered, and all were acknowledged in 2 s.

@@ -622,3 +622,165 @@ The rig kept up: it was never more than 78ms late.
 
 The questions, which one machine cannot answer: with drivers that no longer make storms of their own, what share of 110,000 hand-ins a second does the network acknowledge in 2 s? What is left of the 35 cores that do not depend on the load?
 Where does a slow fork wait before an auditor holds it? And at what rate does something give?
+
+The machines are as before, but with 17 drivers of eight cores; an eighteenth was left idle, since its host took 46% of its time. Hosts took 1 to 3% of the median machine, against 9 to 13% last time, so some of the gain is theirs. Each row is one run.
+
+| Mature, hand-ins a second | Product | In 2 s | Worst fork | CPU for a hand-in | Cores of all nodes |
+|---|---|---|---|---|---|
+| 11,000, with a connection for each, for 60 s | 8534f73d | all, in 1 s | 2.95 s; half 1.45 s | 2.5 ms (goal 1) | 27 |
+| 110,000 for 120 s | the same | 99.9997% | 3.2 s | **0.53 ms** (goal 0.3) | 59 |
+| then 150,000 for 30 s | | 99.999% | 2.4 s | 0.48 ms | 72 |
+| 200,000 | | 99.994% | 2.2 s | 0.44 ms | 88 |
+| 250,000 | | 99.96% | 3.3 s | 0.41 ms | 103 |
+| 300,000 | | **99.3%** | 2.4 s | 0.40 ms | 119 |
+| back at 11,000, for 40 s | | all | 2.2 s | 2.8 ms | 30 |
+| 110,000 for 60 s | 750c7707 | **94.6%**; at 16 of 17 drivers 99.998% | 4.3 s | 0.54 ms | 60 |
+
+The rig kept up in all but the last row, in which one driver's host took 70% of its time. [Drivers now pass their clients on](the-rig-apart.md#passing-clients-on). The ten minutes were not run here.
+
+1. **The busiest relay's machine gives first, and softly.** It tops out at 26,000 hand-ins a second, which is that relay's share of 170,000. The relay then has 5.6 of its 8 cores, and the tunnel and kernel most of the rest.
+   Its other clients find its proxy full and go to their next relay, so the network goes on to 250,000. The one-core relays ranked 10 to 20 are short of CPU by then too, since each shares a machine with six others. The median machine is still a third idle at 300,000.
+   Over the whole rise, 12% of hand-ins needed a second relay. The scenario as a whole fails, for its 300,000.
+2. **The cost misses its goal by 1.8 times, and is five times the limit of 0.1 ms.** Of 59 cores, about 26 do not depend on the load: 12 at the 350 quiet relays, 9 at the auditors, and most of the rest at the liars' three targets. One more hand-in costs 0.3 ms, which alone is the goal.
+   No profile has a large item. At the busiest relay, look-ups in pages are a third, the answer and the question of copies a fifth, and sockets a sixth. The second build took that relay from 245 to 171 µs a hand-in, while its host also took less, and left the sum as it was.
+3. **A slow fork is one that a liar swallowed.** In the rise liars swallowed 19 of 278, and each loss cost about 0.9 s. No other fork took over 2 s to reach an auditor. A trip now takes 0.6 s and not 0.94, so a relay usually repeats after about one second and not two. That very likely was the 3 to 5 s of the last table.
+4. **Most relays still wait 4 ms for each look-up.** They may skip that only while the system has all pages in its cache. On the same 8 of 60 machines it did, in both builds. On the others it went within a minute, with gigabytes free, and each run read about the whole almanac again.
+   I first blamed the scrub, which the second build had already changed. What takes the cache is not known.
+5. **The busiest relay's own clients probably waited for the collector.** At 110,000 its hand-ins took 9 ms on average, of which look-ups were 0.7. A dump of its goroutines at 300,000 had 584 stopped at a request's first allocations. In the second build, which allocates less, they took 0.1 ms.
+6. **The checker is in the cost.** One of its look-ups makes about 79 calls among 80 auditors, not the 8 of a small network. In `mature` those are a third of all frames, and its polls are a sixth of an auditor's CPU.
+
+### In steps to 300,000 a second
+
+```
+                        half    90%   last           limit
+  exposure of a fork   1.23s  1.68s  3.29s  516ms to 549ms
+     acknowledgement  90.6ms  307ms  24.2s           161ms
+The slowest 1% of acknowledgements took over 1.04s. 720 of 40634380 hand-ins got none.
+The limits: half a round of 65.7ms, or all of it, and 6 round trips of 80.5ms; 2 round trips.
+
+  from a fork's hand-in until  forks   half    90%   last
+           its relay answered    278  248ms  327ms   2.3s
+    held by the first auditor    278  899ms   1.4s  2.88s
+              by half of them    278  998ms  1.53s  2.96s
+                       by 90%    278  1.06s  1.58s  3.03s
+                  by the last    278  1.12s  1.64s  3.18s
+  proven by the first auditor    209  848ms  1.28s  2.89s
+              by half of them    209  1.09s  1.48s  3.06s
+                       by 90%    209  1.15s  1.54s  3.19s
+                  by the last    209  1.21s  1.63s  3.29s
+
+  offers that liars swallowed  forks  held by the first auditor: half    90%   last
+                            0    259                            864ms  1.22s  1.99s
+                            1     19                            1.76s   2.8s  2.88s
+
+        phase  a second    mean  typical     90%  slowest 1%  nodes' means: half     90%    last          at
+      hand_in    141365  19.6ms   4.01ms  22.8ms       352ms              5.08ms  20.6ms   311ms    relay-14
+      look_up    140847  16.6ms   3.88ms  17.4ms       330ms              4.75ms  19.8ms   159ms    relay-10
+   check_wait      1410   163ms   8.53ms   420ms       2.73s              24.4µs  91.9µs   448ms    relay-10
+        round      1008   381ms    294ms   486ms       2.59s               302ms   338ms   2.59s    relay-14
+         trip       576   761ms    612ms   964ms       4.83s               702ms   832ms   3.56s    relay-14
+     hop_home      1716   171ms    148ms   324ms       483ms               144ms   230ms   298ms  auditor-12
+     evidence       493   645ms    620ms   970ms       1.48s               640ms   702ms   1.48s    relay-14
+Heads that ended at the door: 99.8%
+Frames a second from all relays, without the replies to calls: heartbeat.beat: 5706, custody.store: 2094, round.ask: 1829, road: 1737, feed.pull: 1329, custody.lease: 1302, stream-control: 952
+Frames a second from all auditors, without the replies to calls: road: 3039, home.keep: 1562, feed.pull: 1495, home.find: 1436, feed.wake: 1353, round.gather: 838, judge.tally: 438, judge.lend: 283
+
+  % of their cores' time  nodes  computing  kernel  run queue  idle  in writes to peers  in syncs
+    relays up to the 90%    342        6.7     3.0       17.9  72.3                 0.4       1.3
+              the others     38       18.9     8.1       15.2  57.9                 0.4       0.8
+                 relay-1      1       39.2    11.6       24.1  25.1                 0.0       0.3
+  auditors up to the 90%     72        9.0     2.8        3.3  84.9                 0.9       1.6
+              the others      8       11.5     4.2        4.9  79.5                 1.6       2.0
+              auditor-46      1       16.2     6.5        6.4  70.9                 3.2       1.5
+  (The run queue adds up a node's threads. The last two columns overlap the others.)
+A hand-in at its relay takes 19.6ms: look_up 85%, check_wait 8%, check 0%, custody 2%, copies 4%, the rest 1%
+A head until its first offer takes 516ms: round 74%, the backlog and the beat 26%
+From there to its receipt takes 761ms: hop_source 13%, hop_carrier 40%, hop_exit 27%, hop_entry 2%, hop_home 22%, the wires, repeats and the way back 0%
+
+              104 machines  half  90%  last      at
+               not idle, %    40   58    77   host6
+  stolen by their hosts, %     3    8    24  host85
+  µs for a signature check    69   83    92  host11
+
+The last ones
+  fork-180 (old, 2233h27m41s old, at second 180) took 3.29s: 2.88s until an auditor held it, 15.3ms more for the proof, 402ms to spread
+    answered at 264ms; relay-144 had a round at 92.1ms; relay-160 swallowed it at 535ms; relay-144 repeated some offer at 2.46s; auditor-4 asked the log at 2.8s
+  fork-11 (larger, 0s old, at second 11) took 3.18s: 2.8s until an auditor held it, 0s more for the proof, 382ms to spread
+    answered at 250ms; relay-385 had a round at 47.6ms; relay-335 swallowed it at 718ms; relay-385 repeated some offer at 2.06s
+  fork-203 (larger, 0s old, at second 203) took 2.43s: 2.1s until an auditor held it, 0s more for the proof, 331ms to spread
+    answered at 97.7ms; relay-110 had a round at 49.4ms; relay-100 swallowed it at 619ms; relay-110 repeated some offer at 1.59s
+  1% of hand-ins took over 1.44s at relay-13: a wait for a core (37% busy, 33% in the run queue; on host14, 6% stolen, 76µs a check)
+  1% of hand-ins took over 1.41s at relay-65: a slower machine, a wait for a core (17% busy, 48% in the run queue; on host60, 23% stolen, 59µs a check)
+  1% of hand-ins took over 1.38s at relay-23: a wait for a core (32% busy, 31% in the run queue; on host52, 1% stolen, 76µs a check)
+
+  until  offered/s  in 1 s %  in 2 s %  worst fork  requests/s  at the door  offers/s  receipts/s  backlog  spare  round   trip  frames/s
+    30s     110128    100.00    100.00       1.49s      106076        99.8%       215         627      359      0  294ms  632ms     48413
+   1m0s     110032     99.96    100.00        2.1s      105735        99.8%       264         583      213      0  286ms  631ms     50278
+  1m30s     109894     99.99    100.00       1.54s      105488        99.8%       176         485      250      0  287ms  606ms     44720
+   2m0s     109900     99.97    100.00       2.16s      105652        99.8%       253         576      300      0  283ms  598ms     49469
+  2m30s     149887     99.65    100.00       2.14s      144397        99.8%       180         526      354      0  281ms  566ms     49223
+   3m0s     199920     99.18     99.99       1.58s      194736        99.8%       258         594      306      2  303ms  628ms     59786
+  3m30s     249940     98.65     99.96       2.43s      244292        99.8%       235         603      542      0  349ms  914ms     56675
+   4m0s     299863     98.35     99.89       2.42s      298210        99.8%       317         694     1436      1  904ms   1.3s     58074
+  4m30s      10998    100.00    100.00        1.8s       11289        99.3%        61         303       12      0  490ms  591ms     37284
+
+  until  ms a hand-in  relays: cores  half %  last %  auditors: cores  half %  last %  machines not idle: half %  90%  stolen %  rig: cores  late by
+    30s          0.50           45.9       7     377              9.5      11      23                         36   55         5        22.8     33ms
+   1m0s          0.54           49.6       7     356              9.5      11      22                         34   55         4        19.5     25ms
+  1m30s          0.53           49.3       7     386              8.9      11      23                         35   55         4        21.0     47ms
+   2m0s          0.57           52.4       8     425              9.7      12      22                         37   53         4        18.8     43ms
+  2m30s          0.47           61.2       9     448              9.4      11      23                         40   61         3        24.4     41ms
+   3m0s          0.44           78.1      11     533             10.7      13      25                         50   73         4        31.4     88ms
+  3m30s          0.41           92.6      13     560             10.7      13      24                         58   77         4        35.0    122ms
+   4m0s          0.38          103.2      15     559             10.8      13      27                         63   81         4        40.0    148ms
+  4m30s          2.60           19.6       4      90              9.0      11      15                         17   36         3         6.3      6ms
+
+  the rig's  processes  cores  late by up to
+    clients         17  21.49          130ms
+       logs         17   0.79           57ms
+   observer         17   1.68           34ms
+The rig kept up: it was never more than 219ms late.
+```
+
+Of the intervals, every third is shown. The worst, at 300,000, had 98.9% in 2 s.
+
+### Mature, at 11,000
+
+```
+                       half    90%   last           limit
+  exposure of a fork  1.45s  1.92s  2.95s  810ms to 1.14s
+     acknowledgement  164ms  173ms  473ms           160ms
+The slowest 1% of acknowledgements took over 225ms. 0 of 660001 hand-ins got none.
+The limits: half a round of 657ms, or all of it, and 6 round trips of 80.2ms; 2 round trips.
+
+  from a fork's hand-in until  forks   half    90%   last
+           its relay answered     58  245ms  252ms  391ms
+    held by the first auditor     58  1.12s  1.58s  2.61s
+              by half of them     58  1.23s  1.69s  2.71s
+                       by 90%     58  1.33s  1.73s  2.76s
+                  by the last     58  1.36s  1.76s   2.8s
+  proven by the first auditor     44   1.1s  1.61s  2.62s
+              by half of them     44  1.34s  1.85s  2.87s
+                       by 90%     44  1.39s   1.9s  2.92s
+                  by the last     44  1.42s  1.93s  2.95s
+
+  offers that liars swallowed  forks  held by the first auditor: half    90%   last
+                            0     54                            1.07s  1.46s  1.65s
+                            1      4                            1.91s  2.61s  2.61s
+
+        phase  a second    mean  typical     90%  slowest 1%  nodes' means: half     90%    last          at
+      hand_in     11265  7.99ms   3.47ms  9.52ms       131ms              5.31ms  9.61ms    36ms    relay-41
+      look_up     10548  5.34ms   3.61ms  9.11ms      71.7ms              4.19ms  8.81ms  23.5ms    relay-18
+   check_wait      1688  36.9ms   13.5ms   111ms       295ms              29.1µs  45.3ms  45.3ms    relay-10
+        round       362   463ms    448ms   807ms       981ms               439ms   500ms   510ms    relay-87
+         trip       326   636ms    605ms   928ms       1.79s               675ms   781ms   878ms    relay-48
+     hop_home      1405   164ms    144ms   295ms       479ms               144ms   273ms   292ms  auditor-73
+     evidence       437   495ms    478ms   924ms       1.38s               494ms   541ms   625ms    relay-61
+Heads that ended at the door: 99.3%
+  % of their cores' time  nodes  computing  kernel  run queue  idle  in writes to peers  in syncs
+    relays up to the 90%    342        2.5     1.0        2.6  93.9                 0.2       0.7
+              the others     38       10.3     4.1        9.5  76.1                 0.3       0.9
+                 relay-2      1       53.8    15.1       93.5   0.0                 1.1       3.0
+  auditors up to the 90%     72        8.8     3.0        3.3  84.9                 1.1       1.3
+              the others      8        9.8     4.5        6.4  79.3                 1.7       2.3
+```
