@@ -10,19 +10,15 @@ Stricter checks found those with R, and following leads or testing fixes those w
 | Id | What happens | State | Test | Journal |
 |---|---|---|---|---|
 | K951 | A site that cannot call out, and has an auditor but no crowd, keeps its forks until it can | open; no fix tried | expected to fail: `TestAForkGetsOutOfASiteThatHasAnAuditor` (sim) | [K951](bugs/k951-a-site-with-an-auditor.md) |
-| K950 (rest) | Relays that are cut off with an auditor give an all-clear once it restarts, unless a steady link had heard that it is outnumbered | open | expected to fail, for one of three ways: `TestRelaysThatAreCutOffWithAStartingAuditorGiveNoAllClear` (sim) | [K950](bugs/k950-cut-off-with-an-auditor.md) |
 | K942 | A retired log has no pollen once it is listed again, if its auditors left while it was unlisted | open; no fix tried | expected to fail: `TestThePollenOfARetiredLogOutlivesAuditorsThatLeaveWhileItIsUnlisted` (sim) | [K942](bugs/k942-pollen-of-a-relisted-log.md) |
 | K941 | A report of withholding is gone for one `withholding` after a sole auditor's new disk, or new disks in turn while the log is unlisted | open; no fix tried | expected to fail, for the sole auditor: `TestAReportOfWithholdingOutlivesASoleAuditorsDisk` (sim) | [K941](bugs/k941-withholding-after-a-new-disk.md) |
 | K933 (rest) | If a Sigsum key is listed bare too, readers that know only its host's name miss the fork (caused by K933's fix where that name is `key`) | open; no fix tried | expected to fail: `TestAReaderThatKnowsOnlyTheHostsNameOpensTheNetworksHead` (test/clients) | [K933](bugs/k933-key-under-two-names-got-the-hosts.md) |
 | K932 (rest) | On a shared storage, if another network's round comes between an edition that unlists a head's key and the own network's next round, only the other tells that the head is set aside | open | expected to fail: `TestTheHeadsOwnNetworkTellsThatItIsSetAsideAfterAnother` (test/clients) | [K932](bugs/k932-another-network-used-up-set-aside.md) |
-| K931 | Clients stop following a ticket at `held`, so a victim whose fork is proven seconds later exits 0, and hears only in its next round | open; no fix tried | expected to fail: `TestAVictimFollowsAHeldTicketToItsVerdict` (client) | [K931](bugs/k931-clients-stop-at-held.md) |
 | K922 | Many relays that leave together with full backlogs stay unready until those have left | open; no fix tried | expected to fail: `TestLeaversFindTheRoomThatTheyHadBeforeAtThoseThatStay` (custody) | [K922](bugs/k922-leavers-share-one-pool.md) |
 | K886 | In a long run on full cores, restarted auditors stayed away for minutes | open; cause not found | none | [K886](bugs/k886-unready-in-a-long-run.md) |
-| K883 (rest) | A relay that is cut off still proves heads from its old pollen, and their clients hear of no new fork in that round | open; no fix tried | expected to fail: `TestRelaysThatReachOnlyEachOtherGiveNoAllClear` (sim) | [K883](bugs/k883-a-lone-relay-gives-an-all-clear.md) |
 | K882 (rest) | A misled home's copy that came before the log's first evidence is not proven until somebody looks it up | open | expected to fail: `TestAForkedCopyThatCameBeforeTheLogsFirstEvidenceIsProven` (sim) | [K882](bugs/k882-a-misled-first-home.md) |
 | K861 (rest) | A dark log's pollen ends if its last head had reached half of the auditors, and those get new disks | open | expected to fail: `TestThePollenOutlivesNewDisksWhenHalfOfTheAuditorsHaveALaterHead` (sim) | [K861](bugs/k861-half-have-the-last-head.md) |
 | K860 (rest) | While a log misleads an auditor for longer than the window, heads of that fork are at only two auditors | open | expected to fail: `TestAMisledAuditorKeepsTheHeadsThatOthersCallConflicting` (sim) | [K860](bugs/k860-folded-on-a-fork.md) |
-| K820 (rest) | A relay that missed its removal together with an auditor still gives pollen, and that auditor confirms evidence | open; no fix tried | expected to fail: `TestARelayThatMissedItsRemovalWithAnAuditorGivesNoAllClear` (sim) | [K820](bugs/k820-a-removal-that-was-missed.md) |
 | K808 | While a log signs with two keys, a stripped signature keeps its fork from clients that pin that key | open; no fix tried | expected to fail: `TestAStrippedSignatureKeepsNoForkFromClientsThatPinItsKey` (ledger) | [K808](bugs/k808-a-stripped-signature.md) |
 | K807 (rest) | The documented `verify` command reads only the first page of a log's forks, and warns of that | open | expected to fail: `TestTheDocumentedVerifyCommandFindsAForkOnALogsSecondPage` (cli) | [K807](bugs/k807-verify-of-one-page.md) |
 | K743 (rest) | On a shared storage, a network's first round tells once that the others' earlier heads are set aside | open; cannot be told from a replaced keeper | expected to fail: `TestJavaScriptClientsOfTwoNetworksMayShareAStorage` (test/clients) | [K743](bugs/k743-two-networks-on-one-storage.md) |
@@ -42,12 +38,12 @@ Stricter checks found those with R, and following leads or testing fixes those w
 | K171 | A relay vouches for a damaged page until it next reads that whole: at a start, or within three hours among 4 GiB | open | expected to fail: `TestNoHeadIsAcknowledgedFromAPageThatIsDamagedBetweenTwoScrubs` (sim) | [K105](bugs/k105-page-just-after-loss.md) |
 | K613 (rest) | With over five auditors, a log with several keys can get one more budget for a past hour at the upgrade | open | expected to fail: `TestMarksOfAnEarlierReleaseAddUpThoughTheLogHasTwoKeys` (budget) | [k613](bugs/k613-upgrade-splits-a-count.md) |
 | K378 (rest) | A restored auditor stays at its old tip, if the log is dark and no node can link that tip. It is unready, and says so | open: no node has the hashes that a fix needs | expected to fail: `TestABackupThatNobodyLinksToItsPledgeIsNotReady` (sim) | [k378](bugs/k378-backup-while-dark.md) |
-| K288 (rest) | A log that refuses some requests shows a `poll_error` four times as often (caused by the fix) | open | expected to fail: `TestALogThatRefusesSomeRequestsSeldomShowsAPollError` (sim) | [k288](bugs/k288-refused-polls-are-repeated.md) |
+| K288 (rest) | A log that refuses most polls at random can show a `poll_error` for minutes | open | allowed to fail, in about one run of 100: `TestALogThatRefusesSomeRequestsSeldomShowsAPollError` (sim) | [k288](bugs/k288-refused-polls-are-repeated.md) |
 | K481 | A flood that fills the six minutes keeps other clients out | open: two fixes played on the backlog made acknowledged heads late | expected to fail: `TestAFloodThatOvershootsItsHalfKeepsNobodyElseOut` (relay) | [k481](bugs/k481-flood-beyond-its-half.md) |
 | K434 | Once a busy log had shut down, no new auditor or disk got ready (caused by K236's fix) | partly fixed: a successor keeps only one auditor's last hashes of a retired log | `TestAuditorsAreReplacedAfterABusyLogHasRetired` (sim) | [k434](bugs/k434-last-tips-of-a-retired-log.md) |
 | K385 | A CT log's origin changes when its address gets another key | open | `TestACTLogKeepsItsOriginWhenItsAddressGetsAnotherKey` (loglist) | [k385](bugs/k385-renamed-ct-log.md) |
 | K375 | The upgrade from store format 2 takes withholding reports back | open: that store lacks what a sound fix needs | `TestAReportOfWithholdingOutlivesTheUpgradeOfAStoreOfFormat2` (sim) | [k375](bugs/k375-upgrade-clears-withholding.md) |
-| K351 | One 429 with a long `Retry-After` got an honest log reported | partly fixed: a log that has not grown within `withholding` is still reported | `TestOneLongPauseGetsNoGrowingLogReported`, `TestAGrowingLogThatRenewsItsLongPauseIsReported`; `TestOneLongPauseGetsNoIdleLogReported` is expected to fail (sim) | [k351](bugs/k351-one-long-pause.md) |
+| K351 | One 429 with a long `Retry-After` got an honest log reported | fixed, but for a log that still refuses after 11 minutes, or takes over a minute to begin an answer | `TestOneLongPauseGetsNoIdleLogReported`, `TestALogThatKeepsToTheEndOfItsPauseIsNotReported` (sim); none for the rest, which looks like withholding | [k351](bugs/k351-one-long-pause.md) |
 | K332 | After an overload of 480 nodes, the last heads can take over a minute more than the backlog's work | open | `TestOverloadOf480NodesMakesNoWorkAndHidesNoFork` (sim) | [k332](bugs/k332-last-heads-of-a-backlog.md) |
 | K331 | On a full road an old fork can miss the simulation's 20 s (also at a584703; no promise broken) | open; no fix tried | `TestOverloadMakesNoWorkAndHidesNoFork` (sim) | [k331](bugs/k331-slow-trips-on-a-full-road.md) |
 | K271 | A policy's key verified no note of a log with a bare ECDSA key | partly fixed: treepollen reads it back right; other programs still get only the CT key, as the format allows one line a key | `TestAPolicyTakesAllThatABareKeySigns`; marked: `TestAPolicysLineAloneVerifiesTheNotesOfABareKey` (head) | [k271](bugs/k271-policy-bare-key.md) |
@@ -66,7 +62,7 @@ Stricter checks found those with R, and following leads or testing fixes those w
 | K209 | A former keeper's stolen key convinces whoever has not seen the hand-over. A change of keepers that was given up stays valid. A node's old key counts while it overlaps | open | expected to fail, for a part: `TestAFormerKeepersKeyConvincesNoClientThatCanReachTheHandOver` (client) | [k209](bugs/k209-former-keepers-key.md) |
 | K208 | Whoever silences honest carriers for 2 s raises the liars' share of first hops. A relay that hears of a round late stands out | open | expected to fail, for the first: `TestSilencingHonestCarriersGivesALiarNoLargerShareOfFirstHops` (mix) | [mix](../docs/mix.md#limits) |
 | K207 | Smaller leaks: `/v1/heads` and the almanac show which old heads came, a home's question tells the log, a parcel's size hints at ML-DSA, `retry` and credit show activity, and carriers learn a backlog's length | open | expected to fail, for a part: `TestAnAuditorDoesNotShowWhichOldSizeCameOnceItsHeadIsFolded` (sim) | [k207](bugs/k207-roots-show-old-sizes.md) |
-| K206 | On a slow disk, the time of an answer shows that somebody brought a nearby old head. The caches are a second channel, not measured | open | expected to fail, for the first: `TestTheVeilHidesWhetherASlowDiskWasRead` (blobs) | [almanac](almanac.md) |
+| K206 | The processor's cache makes a head from a page about 4 µs quicker just after another client has brought it. The tile caches are not measured | open; a slow disk shows nothing now | measured by `TestALookUpTakesAsLongWhoeverCameBefore` (library, with `TREEPOLLEN_TIMING=1`) | [look-up](page-look-up.md) |
 | K205 | Places on the ring can be steered: by a false zone, by a name that d59e502 listed, or by a keeper that draws again | open | expected to fail, for the keeper: `TestAKeeperCannotDrawAJoinersPlaceAgainUntilItLikesIt` (directory) | [threat-model](../docs/threat-model.md#the-chances-of-custody) |
 | K204 | Fifty addresses at 22 of 400 relays, or 22 liars, close rounds at will. After a lull, one liar can choose when a lone head leaves | open | expected to fail, for a part: `TestTheSameFiftyAddressesAtSeveralRelaysCloseNoRound` (mix) | [k204](bugs/k204-rounds-at-will.md) |
 | K203 | Hundreds of nodes on one machine take 35 to 45 s of all its cores to start | open | none: a figure of speed | [the-beat](the-beat.md) |
@@ -78,7 +74,7 @@ Stricter checks found those with R, and following leads or testing fixes those w
 | K193 | Canaries miss a relay that spares them, drops only some heads or lies in tickets, and understate an old fork's time under overload | partly fixed: a restart clears no dropper | `TestARelayThatDropsStaysNamedWhenTheOnlyAuditorRestarts` (sim); none for the rest | [k193](bugs/k193-restart-clears-a-dropper.md) |
 | K190 | A log without a url can get two cosigned branches, by two first calls that both extend its pin, or if all holders of a departed auditor's pledge lose their disks before its successor starts | partly fixed: a vote outlives its voter's disk | `TestAChosenFirstHeadOutlivesTheDiskOfAVoter`; expected to fail: `TestTwoFirstCallsThatExtendAPinBeginOneBranch`, `TestADepartedAuditorsPledgeOutlivesDisksLostInTurn` (sim) | [k190](bugs/k190-two-first-branches.md) |
 | K188 | Relays refuse outsized heads, so their holder must make the evidence, and cannot if the log withholds. Clients fetch no piece over 320 KiB | open | expected to fail, for a part: `TestAnOutsizedHeadOpensAsRelaysOpenHeads` (head) | [formats](../docs/formats.md#outsized-heads) |
-| K187 | Some forks are held but not proven: one larger than the public tree, an old one whose log withholds, and those of the smallest trees without tiles | open | expected to fail, for a part: `TestAnOldForkIsProvenThoughItsLogHasBegunToWithhold` (sim) | [k187](bugs/k187-held-but-not-proven.md) |
+| K187 | Some forks are held but not proven: one larger than the public tree, an old one whose log withholds, and those of the smallest trees without tiles | open; the holder gets an error once the log is reported | expected to fail, for a part: `TestAnOldForkIsProvenThoughItsLogHasBegunToWithhold` (sim) | [k187](bugs/k187-held-but-not-proven.md) |
 | K186 | With 4 to 6 relays, acknowledged heads wait while only one is up | open: by reasoning, no fix keeps a parcel from one custodian | expected to fail: `TestTheLastOfFourRelaysGetsAnAcknowledgedForkOut` (sim) | [k186](bugs/k186-heirs-that-cannot-take-over.md) |
 | K185 | A head that begins to conflict while it rests in custody is not moved ahead. Where over a fifth of offers vanish, a burst's last heads leave slowly | open | expected to fail, for the first: `TestAHeadThatBeginsToConflictInALongBacklogGoesAhead` (mix) | [road-switch](road-switch.md), [road-flow-control](road-flow-control.md) |
 | K184 | Across a split, a one-way path through two relays took 226 s, and longer ones can pass ten minutes | open | allowed to fail: `TestAOneWayPathThroughFortyRelaysCarriesEvidenceInTenMinutes` (feed, long) | [threat-model](../docs/threat-model.md#limits-of-exposure) |
@@ -142,12 +138,14 @@ The [threat model](../docs/threat-model.md#what-no-design-avoids) argues that no
 
 | Id | What happens | State | Test | Journal |
 |---|---|---|---|---|
+| K980 | Pages said of a relay's URL what they could not know | fixed | see its file | [K980](bugs/k980-pages-that-could-not-know.md) |
+| K931 | Clients stopped following a ticket at `held` | fixed | `TestAVictimFollowsAHeldTicketToItsVerdict` (client) | [K931](bugs/k931-clients-stop-at-held.md) |
 | K970 | Two neighbours that withheld their word for one public head saw a question whenever it was handed in | fixed: it takes three | `TestNeighboursThatWithholdAWordDoNotSeeWhenItsHeadIsHandedIn` (sim) | [K970](bugs/k970-withheld-word.md) |
 | K961 | A poll before a restarted auditor had read its pledges took back a report of withholding | fixed | `TestAPollBeforeThePledgesAreReadEndsNoStall` (mirror) | [K961](bugs/k961-a-poll-before-the-pledges.md) |
 | K180 | Logs took equal turns in a backlog, so the busiest log's heads could wait five minutes on a slow road | fixed | `TestLaterHeadsOfOtherLogsKeepNoBusyLogsHeadForFiveMinutes` (backlog) | [retry](retry-must-not-multiply.md) |
 | K960 | Nearly each hand-in made a recount of its own, which added to a collapse of sixty relays on a slow machine (caused by K170's fix) | fixed; with too few cores they still collapse (K48) | `TestARelayWithClientsAsksOnceASecondHoweverManyTheyAre` (heartbeat) | [K960](bugs/k960-a-recount-for-each-hand-in.md) |
 | K952 | While an auditor was away, a relay whose refill ran out of room said ready, so disks replaced in turn lost heads | fixed | `TestARefillThatRunsOutOfRoomBesideAnAbsentAuditorIsNotRestored` (home) | [K952](bugs/k952-a-refill-without-room.md) |
-| K950 | Relays that were cut off together with one auditor listed no forks, as if they knew | fixed, for relays that follow that auditor themselves | `TestRelaysThatAreCutOffWithOneAuditorGiveNoAllClear` (sim) | [K950](bugs/k950-cut-off-with-an-auditor.md) |
+| K950 | Relays that were cut off together with one auditor listed no forks, as if they knew | fixed | `TestRelaysThatAreCutOffWithOneAuditorGiveNoAllClear`, `TestNoRelayOfACutOffZoneGivesAnAllClear` (sim) | [K950](bugs/k950-cut-off-with-an-auditor.md) |
 | K946 | `logs import` passed over a policy's distrust of a known log | fixed | `TestAListsDistrustOfAKnownLogIsNamedOrTaken` (loglist) | [K946](bugs/k946-imported-distrust.md) |
 | K945 | `push` took a network below three auditors without `--force` | fixed | `TestAPushDoesNotGoBelowThreeAuditors` (directory) | [K945](bugs/k945-push-below-three-auditors.md) |
 | K944 | One `[[Log]]` silently dropped every `[[log]]` above it | fixed | `TestANameInTwoSpellingsIsRefused` (tomlfile) | [K944](bugs/k944-two-spellings.md) |
@@ -172,7 +170,7 @@ The [threat model](../docs/threat-model.md#what-no-design-avoids) argues that no
 | K823 | New relays that started before the new auditors gave an all-clear, though leavers had a fork | fixed while a leaving auditor answers | `TestNewRelaysThatStartBeforeTheNewAuditorsGiveNoAllClear` (sim) | [K823](bugs/k823-new-relays-before-new-auditors.md) |
 | K822 | A second edition after a pin kept auditors on a thief's branch | fixed | `TestAuditorsFollowThePinPastAThiefThoughAnotherEditionComesAtOnce` (sim) | [K822](bugs/k822-an-edition-after-the-pin.md) |
 | K821 | A relay whose rekey was undone could not open its own parcels, and lost its lease | fixed | `TestANodeWorksWithBothKeysThatItsEntryNames` (nodedir) | [K821](bugs/k821-an-undone-rekey.md) |
-| K820 | A node that was out of reach at its removal gave an all-clear for good | fixed, after about 20 s | `TestANodeThatMissedItsRemovalGivesNoAllClear` (sim) | [K820](bugs/k820-a-removal-that-was-missed.md) |
+| K820 | A node that was out of reach at its removal gave an all-clear for good | fixed, after 20 to 30 s | `TestANodeThatMissedItsRemovalGivesNoAllClear` (sim) | [K820](bugs/k820-a-removal-that-was-missed.md) |
 | K807 | `verify` did not say that it had read one page of several | fixed: it says so; the documented command still reads one page | `TestVerifyReadsEveryFileThatCarriesEvidence` (cli) | [K807](bugs/k807-verify-of-one-page.md) |
 | K806 | Tabs whose wrapper encodes localStorage lost heads (caused by K730's second fix) | fixed | `TestTabsWhoseWrapperEncodesLocalStorageLoseNoHead` (test/clients) | [K806](bugs/k806-tabs-with-an-encoding-wrapper.md) |
 | K805 | `pollinate` exited 0 though no node gave the directory | fixed | `TestPollinateFailsIfNoNodeGivesTheDirectory` (cli) | [K805](bugs/k805-no-directory-no-error.md) |
