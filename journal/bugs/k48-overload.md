@@ -34,12 +34,14 @@ The lost heads that `two-cores/lost-auditors` reports on an overloaded machine h
 So all three homes of some consistent heads had lost their disks. Refilling is now [quicker](n3-slow-to-be-ready.md), and the scenario is unchanged.
 
 **Test.** `TestSixtyRelaySet` and `TestSmall` (test/scenarios) were marked, and a late run got six minutes of overtime. That mark could not tell a slower product from a slower machine.
-It went in e064422, once the set had passed three times without needing it. `TestAFullRelayReadsAnOldForkBehindThousandsOfClients` (intake) is marked for the old fork that is turned away.
+It went in e064422, once the set had passed three times without needing it. `TestAFullRelayReadsAnOldForkBehindThousandsOfClients` (intake) was marked for the old fork that is turned away.
 The slow drain shows only in `surge`, whose runs are too long for CI.
 
 **On the new road,** a relay [acknowledges only what it can get out](../door-and-admission.md). [The overload cases](../overload-cases.md) have the runs.
 
 ## The old fork that is dropped unread
+
+**Since fixed** up to the room of [the spool](../spooling-unread-heads.md), which is the first design that is rejected below.
 
 A relay leaves heads unread only when it has 30 s of acknowledged heads and 150 s of spare ones. It used to drop them. They now wait in the 4 MiB for unread heads, which addresses share,
 and are read once the road has room. So a short burst, or a flood from a few addresses, loses no other client's fork. That costs a copy of each head that is turned away.
@@ -69,7 +71,7 @@ A head's place was chosen at its hand-in, when the mirror may not have reached i
 and adds an urgent copy of one that the mirror refutes while there is a line. Sweeping the whole backlog instead would read it from the disk.
 `TestAForkThatTheMirrorRefutesAfterItsRetryPassesTheBacklog` (sim) is no longer marked. The slow drain at the busiest relay was [K89](k89-shortage.md).
 
-**A regression of that fix.** An independent test of it found that the waiting heads filled the whole room, so a refuted fork from a flooder's address was dropped: 1 of 23 came out. They may now fill half, and all 23 do. `TestParkedHeadsLeaveRoomForThoseThatCanBeReadNow` (intake) shows it.
+**A regression of that fix.** An independent test of it found that the waiting heads filled the whole room, so a refuted fork from a flooder's address was dropped: 1 of 23 came out. They may now fill half, and all 23 do. `TestWaitingHeadsLeaveRoomForThoseThatCanBeReadNow` (intake) now has that case.
 
 **`flood-replay` shows this bug.** It failed in CI beside other scenarios, with a worst fork of 14 s for 10. On five cores that other work also used, they were full throughout the flood, and the worst took 20 s.
 CI's queue reserved five for it, so it now runs before the queue, with its limits, load and seed unchanged. That fixes nothing in the product, and a second reader called it an easing. So `TestFloodReplayOnItsShareOfCores` (test/scenarios) also runs it on five cores, where only its exposure is allowed to fail. At adddd2e it took 2.5 s on five cores of its own; which later fix cost the margin was not found. A second reader of both tests found that they check all that the queue did, except that the 10 s can no longer fail under contention.
