@@ -90,12 +90,12 @@ func (p *porch) admit(ln net.Listener) (net.Conn, error) {
 	}
 	p.peeking.Lock()
 	defer p.peeking.Unlock()
-	for turnedAway := 0; ; turnedAway++ {
+	for p.inARow = 0; ; p.inARow++ {
 		s, err := l.take()
 		if s == nil {
 			return nil, err
 		}
-		isLate := func() bool { return turnedAway < lateInARow && (s.crowded || s.state().isLate()) }
+		isLate := func() bool { return s.crowded || s.state().isLate() }
 		n, _ := s.fd.Peek(p.peeked[:])
 		if !p.turnsAway(visitor.Plain(s.peer.Addr()), p.peeked[:n], isLate) {
 			return s, nil

@@ -18,8 +18,9 @@ import (
 const (
 	wordsAtOnce   = 512
 	wordsInterval = 50 * time.Millisecond
-	// However many come, one is served after lateInARow were turned away for coming late.
-	lateInARow = 15
+	// However many come, one is served after so many were turned away for coming late. That leaves
+	// about half of the core for serving, since a hand-in of public heads costs only a few resets.
+	lateInARow, publicInARow = 15, 4
 )
 
 // A porch hangs up on new connections whose hand-ins the desk would turn away, once those are too many
@@ -32,10 +33,12 @@ type porch struct {
 	restedAt time.Time
 
 	peeking sync.Mutex // guards the rest
-	peeked  [smallMessage]byte
-	source  bytes.Reader
-	reader  *bufio.Reader
-	header  fasthttp.RequestHeader
+	// inARow counts the connections that were turned away since one was served.
+	inARow int
+	peeked [smallMessage]byte
+	source bytes.Reader
+	reader *bufio.Reader
+	header fasthttp.RequestHeader
 }
 
 func newPorch(f *front) *porch {
@@ -104,12 +107,12 @@ func (p *porch) withHandIn(peer netip.Addr, request []byte, visit func(*exchange
 // sheds lets in a conflict always, and public heads if the relay has time for them.
 func (p *porch) sheds(x *exchange, isLate func() bool) bool {
 	d := p.front.desk
-	late, crowded := isLate(), d.checks.isCrowded()
+	late, crowded := p.inARow < lateInARow && isLate(), d.checks.isCrowded()
 	if !late && !crowded && d.backend.Takes(x.client) {
 		return false
 	}
 	unread := d.skim(x)
-	if !late && d.mayServe(x, unread, crowded) {
+	if (!late || p.inARow >= publicInARow) && d.mayServe(x, unread, crowded) {
 		return false
 	}
 	if logs := d.backend.Logs(); slices.ContainsFunc(unread, func(it *item) bool { return d.claimsConflict(logs, it) }) {

@@ -201,6 +201,15 @@ func TestAQueueOfConnectionsWaitsUntilTheAcceptedOnesHaveHadTheCore(t *testing.T
 
 // A fast relay's queue overflows long before anybody in it has waited half a second.
 func TestAKernelsQueueThatFillsIsTurnedAwayButForAFew(t *testing.T) {
+	t.Run("unknown heads", func(t *testing.T) { wantResetsInARow(t, newFakeBackend(), lateInARow) })
+	t.Run("public heads", func(t *testing.T) {
+		backend := newFakeBackend()
+		backend.recalls.Store(true)
+		wantResetsInARow(t, backend, publicInARow)
+	})
+}
+
+func wantResetsInARow(t *testing.T, backend Backend, want uint32) {
 	const bound, queued = 128, 120
 	tcp := must.Get(net.Listen("tcp", "127.0.0.1:0"))
 	must.Do(must.Get(tcp.(*net.TCPListener).SyscallConn()).Control(func(fd uintptr) { must.Do(syscall.Listen(int(fd), bound)) }))
@@ -211,7 +220,7 @@ func TestAKernelsQueueThatFillsIsTurnedAwayButForAFew(t *testing.T) {
 		defer conn.Close()
 		must.Get(conn.Write(requestOf(api.PollinatePath, "", note(2))))
 	}
-	p, taken := newFront(t.Context(), Config{Backend: newFakeBackend()}).porch, &ln.(*leanListener).taken
+	p, taken := newFront(t.Context(), Config{Backend: backend}).porch, &ln.(*leanListener).taken
 	for longest := uint32(0); ; {
 		before := taken.Load()
 		served := must.Get(p.admit(ln))
@@ -219,9 +228,9 @@ func TestAKernelsQueueThatFillsIsTurnedAwayButForAFew(t *testing.T) {
 			t.Fatalf("the queue is empty, and at most %d connections in a row were turned away", longest)
 		}
 		_ = served.Close()
-		if longest = max(longest, taken.Load()-before-1); longest > lateInARow {
+		if longest = max(longest, taken.Load()-before-1); longest > want {
 			t.Fatalf("%d connections in a row were turned away", longest)
-		} else if longest == lateInARow {
+		} else if longest == want {
 			return
 		}
 	}
