@@ -7,15 +7,14 @@ import (
 	"slices"
 )
 
-// Crowd runs so many busy loops on each core that KeepApart has given to the first count nodes, until ctx ends.
+// Crowd runs so many busy loops beside each of the first count nodes, on the core that KeepApart gave it, until ctx ends.
 func (f *Fleet) Crowd(ctx context.Context, count, loops int) (err error) {
 	var cores []int
 	for _, n := range f.nodes[:count] {
 		cores = append(cores, n.cores...)
 	}
-	slices.Sort(cores)
 	var running []*exec.Cmd
-	for _, core := range slices.Repeat(slices.Compact(cores), loops) {
+	for _, core := range slices.Repeat(cores, loops) {
 		// It also ends with this process.
 		loop := exec.CommandContext(ctx, "sh", "-c", "while kill -0 $PPID; do :; done")
 		if failed := loop.Start(); failed != nil {

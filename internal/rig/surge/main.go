@@ -70,7 +70,7 @@ func run(ctx context.Context) (missed error) {
 	flag.BoolVar(&o.verbose, "verbose", false, "print each ten seconds of a trial")
 	flag.StringVar(&o.profiles, "keep", "", "a folder for the nodes' logs, and profiles from the middle of each trial")
 	flag.StringVar(&o.stores, "stores", "", "makes the network mature, with the 120 days that pollenrig's --stores keeps in this folder")
-	flag.IntVar(&o.busy, "busy", 0, "busy loops on each of the nodes' cores, or on the one relay's, so that few clients can overload them")
+	flag.IntVar(&o.busy, "busy", 0, "busy loops beside each node, or beside the one relay, so that few clients can overload them")
 	flag.BoolVar(&o.impatient, "impatient", false, "clients try again as pollenrig's do, for 30 s")
 	flag.Var(&o.steps, "steps", "plays and prints `RATExSECONDS,...` for the case network or relay, and judges nothing; 500x30/2 has half of each core")
 	flag.DurationVar(&o.wait, "wait", 10*time.Minute, "how long to wait for forks that are overdue")
