@@ -58,9 +58,9 @@ Those are single runs. The 4 µs are the processor's cache, which the wait used 
 A prober has one try, since its own probe fills that cache. So they stay, as a stated limit. The slow disk is only simulated.
 
 **At full size, most relays still waited.** In a minute at 110,000 hand-ins a second, only a fifth of the relays' 10 s intervals had no wait, a quarter had some, and the rest waited throughout.
-A few machines never waited. On the others the wait came more often as the run went on, though each had 16 GiB or more. Profiles show next to no reads from the disk, so only a small, cold part had left the cache.
-The cause is not known: nobody recorded those machines' memory. Linux also reclaims cache to make room for large allocations, which their 60,000-byte packets need.
-The wait and its timer were about 2 to 3% of a relay's profile there, beside the wake-ups.
+The same 8 of 60 machines never waited in two builds. On four of the others, with over 14 GB available, the kernel counted about two million pages that had been reclaimed and read again, and none taken for lack of memory.
+So something on those machines takes idle cache away. What does that is not known. Scrubbing and fragmented memory were both wrong guesses.
+The wait and its timer were 2 to 3% of a relay's profile, beside the wake-ups. But large relays that waited spent 320 µs on a hand-in, and the busiest, which did not, 171. How much of that is the wait is not measured.
 
 | Not built, since neither could be tried at that size | Its price |
 |---|---|
