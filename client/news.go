@@ -138,6 +138,14 @@ func (r *round) checkWithheld(ctx context.Context) {
 	}
 }
 
+// mayBeWithheld reports whether a report that does not name a head would count for it, once its ticket says that auditors hold it.
+func (r *round) mayBeWithheld(at int) bool {
+	o := r.outcomes[at]
+	return o.Cause == Waiting && o.Rounds > 1 && slices.ContainsFunc(r.withheld, func(w report) bool {
+		return w.Origin == o.Head.Origin() && !slices.Contains(w.Sizes, o.Head.Size())
+	})
+}
+
 // tellUnproven ends a round. A report names only a few heads, so it also counts for each of its log that
 // auditors cannot judge, but not in that head's first round, when it may only be young.
 func (r *round) tellUnproven(requireProof bool) error {

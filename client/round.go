@@ -90,8 +90,8 @@ func (c *Client) Pollinate(ctx context.Context) ([]Outcome, error) {
 		c.release()
 		began := time.Now()
 		r.awaitVerdicts(ctx, c.config.Wait)
-		// Only a ticket can clear a bystander's old head, so a short wait must not condemn it.
-		r.followTickets(ctx, DefaultWait-time.Since(began), func(at int) bool { return r.isSuspect(&saved, at) })
+		// Only a ticket can clear a bystander's old head, or show that a report covers a head, so a short wait must not decide either.
+		r.followTickets(ctx, DefaultWait-time.Since(began), func(at int) bool { return r.isSuspect(&saved, at) || r.mayBeWithheld(at) })
 	}
 	var alarms, cutErr error
 	err = c.update(func(s *state) error {
@@ -185,7 +185,16 @@ func (c *Client) restartRound(old *round) *round {
 		return nil
 	})
 	r.lastChance = err != nil
+	r.forks = stillValid(old.forks, r.logs) // The next relay may fail, or hide them.
 	return r
+}
+
+func stillValid(forks []Fork, logs *head.Logs) []Fork {
+	return slices.DeleteFunc(slices.Clone(forks), func(f Fork) bool {
+		encoded, _ := f.Evidence.MarshalJSON() // Only the zero Evidence fails.
+		_, err := evidence.Parse(logs, encoded)
+		return err != nil
+	})
 }
 
 func (c *Client) newRound(s *state, last turn) *round {

@@ -182,10 +182,11 @@ export class Round {
     }
   }
 
-  // Only a ticket can clear a bystander's old head, so a short wait must not condemn it.
+  // Only a ticket can clear a bystander's old head, or show that a report covers a head, so a short wait must not decide either.
   followSuspects(waited, forks, cleared = []) {
     const isSuspect = ({ head, cause }) => cause !== "conflicts" && !cleared.includes(treeName(head)) && forks.some((fork) => isSideOf(fork, head));
-    return this.#followTickets(FIRST_WAIT_MS - waited, isSuspect);
+    const mayBeWithheld = (outcome) => outcome.cause === "waiting" && outcome.rounds > 1 && this.#reportsOn(outcome).some((report) => !names(report, outcome.head));
+    return this.#followTickets(FIRST_WAIT_MS - waited, (outcome) => isSuspect(outcome) || mayBeWithheld(outcome));
   }
 
   // What is skipped follows from the relay's own words, and so tells it nothing.
@@ -249,13 +250,21 @@ export class Round {
   // but not in that head's first round, when it may only be young.
   markWithheld() {
     for (const outcome of this.outcomes.filter(({ cause }) => cause !== "conflicts")) {
-      const concerns = ({ sizes }) => (outcome.cause === "unjudged" && outcome.rounds > 1) || listOf(sizes).includes(Number(outcome.head.size));
+      const concerns = (report) => (outcome.cause === "unjudged" && outcome.rounds > 1) || names(report, outcome.head);
       if (this.#reportsOn(outcome).some(concerns)) outcome.cause = "withheld";
     }
   }
 
   #proven() {
     return this.outcomes.flatMap(({ head, coveredBy }) => (coveredBy ? [head, coveredBy] : []));
+  }
+
+  // A round that begins again keeps the evidence that still verifies, since the next relay may fail, or hide it.
+  async keepForksOf(earlier) {
+    for (const { evidence: json, own } of earlier.#forks) {
+      const evidence = await orNull(verifyEvidence(this.#network.logs, json));
+      if (evidence) this.#keep(evidence, own);
+    }
   }
 
   // publicSides names the sides of these forks that the round has proven.
@@ -282,4 +291,5 @@ export const saysTheSame = (a, b) => a.origin === b.origin && textOf(a.own) === 
 // Among few relays the last is the doubted one itself, whose trouble may be over.
 const secondOpinions = (relays, doubted) => rotated(relays, relays.indexOf(doubted) + 1).slice(0, SECOND_OPINIONS);
 const listOf = (value) => (Array.isArray(value) ? value : []);
+const names = ({ sizes }, head) => listOf(sizes).includes(Number(head.size));
 const oneEach = (results, heads) => listOf(results).length === heads.length && results.every((result) => result && typeof result === "object");

@@ -219,7 +219,9 @@ export class Client {
     if (newest && newest.signed !== known?.signed && !signal?.aborted && (problems.length > 0 || rulesOf(newest) !== rulesOf(known ?? newest))) {
       [network, relays] = [{ ...newest, logs: new Logs(newest.logs) }, this.#relays(newest, last)];
       await update((state) => (state.first = relays[0]));
+      const earlier = round;
       ({ round, unlisted, problems } = await this.#visit(network, relays, began, Boolean(unsaved), signal));
+      await round.keepForksOf(earlier);
     }
     if (refreshed !== true) problems.unshift(refreshed.message);
     const apply = (state) => {

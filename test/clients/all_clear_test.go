@@ -1,6 +1,7 @@
 package clients
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -41,7 +42,7 @@ func programs() map[string]program {
 
 func jobInGo(t *testing.T, j job) string {
 	c := must.Get(client.Open(client.Config{
-		Keeper: j.Keeper, Directory: j.Directory, StateFile: j.State, Relays: client.Relays{URLs: j.Relays}, Wait: j.Wait, RequireProof: j.RequireProof,
+		Keeper: j.Keeper, Directory: j.Directory, StateFile: j.State, Relays: client.Relays{URLs: j.Relays}, Wait: cmp.Or(j.Wait, -1), RequireProof: j.RequireProof,
 	}))
 	defer c.Close()
 	if j.Note != "" {

@@ -13,12 +13,14 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"keelstone.example/treepollen/client"
+	"keelstone.example/treepollen/evidence"
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/head/headtest"
 	"keelstone.example/treepollen/internal/command/cli"
@@ -32,6 +34,7 @@ func asJSON(value any) string { return string(must.Get(json.Marshal(value))) }
 
 // A site plays relays by the first part of the path. They prove heads up to size 20, and their tickets say "held" of the rest.
 // Those named "stale…" are cut off, and "report…" or "name…" say that the log withholds, the second of the size 25.
+// "once" gives evidence until it is asked for the directory.
 type site struct {
 	*httptest.Server
 	keeper ed25519.PrivateKey
@@ -93,6 +96,9 @@ func (s *site) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 			said := api.Result{Status: api.Durable}
 			if h := must.Get(s.edition.Logs().Open(raw)); h.Size() < 20 {
 				said.Proof = history.Proof(h.Size(), 20)
+			} else if relay == "once" && !slices.Contains(s.asked, "once directory") {
+				_, fork := evidence.Judge(h, signer.Head(history.Tree(h.Size())), evidence.Link{})
+				said.Evidence = must.Get(fork.MarshalJSON())
 			} else if !strings.HasSuffix(relay, "ticketless") {
 				answer.Ticket = "ticket"
 			}
@@ -152,6 +158,30 @@ func TestWhatTheNewsMakesOfARound(t *testing.T) {
 			j := s.job(t, c.size, strings.Fields(c.relays)...)
 			for want := range strings.SplitSeq(c.want, ", ") {
 				inEachProgram(t, j, want)
+			}
+		})
+	}
+}
+
+func TestAClientThatDoesNotWaitHearsThatItsHeadIsWithheld(t *testing.T) {
+	j := newSite(t).job(t, 26, "name1", "name2") // The report names another size.
+	j.Wait = 0
+	inEachProgram(t, j, "unproven")
+	inEachProgram(t, j, "withheld")
+}
+
+func TestEvidenceOutlivesARoundThatBeginsAgainUnderANewEdition(t *testing.T) {
+	for name, run := range programs() {
+		t.Run(name, func(t *testing.T) {
+			s := newSite(t)
+			j := s.job(t, 7, "once")
+			run(t, j)
+			s.requests()
+			s.publish(2, nodedir.NewKey())
+			j.Note = s.job(t, 25).Note
+			end := run(t, j)
+			if asked, _ := s.requests(); end != "conflict" || !strings.Contains(asked, "once directory, once pollinate") {
+				t.Errorf("the round ends with %q, after %q", end, asked)
 			}
 		})
 	}
