@@ -1,0 +1,86 @@
+# The door at its limit
+
+**Problem.** In a mature network 99% of heads end at the door, so the door is the cost of the peak. One core served about 5,000 hand-ins a second, and the goal is 10,000.
+Nobody had timed eight cores, TLS, ECDSA, CT JSON or long hand-ins against a whole almanac.
+
+The rig could not say: at 160 µs a hand-in it needs more cores than the relay. So `costbench` got the standard traffic (a52e3a77), with 120 days of pages and clients that follow their tickets.
+
+## Where it stands
+
+One relay has one core of an otherwise idle 32-core AMD EPYC VM, among eight relays and three auditors. The versions ran in turn, three times for 5 s, and three such networks ran side by side.
+The ECDSA and TLS rows have a day of history. Both columns are CPU for a hand-in, with its collects. The second also has [the quicker look-up](whole-almanac.md) and a cheaper count of holders.
+
+| Clients | 748c75c5, µs | 70c863df, µs | Hand-ins a second now |
+|---|---|---|---|
+| New connections | 207, 209, 262 | 134, 149, 138 | 7,358, 6,626, 7,126 |
+| The same, offered 6,000 a second | 191, 238, 196; p99 662, 1,515, 783 ms | 157, 159, 158; p99 32, 40, 59 ms | all |
+| Kept connections | 189, 196, 195 | 104, 102, 107 | 9,580, 9,789, 9,393 |
+| ECDSA logs | 225, 231, 243 | 127, 151, 132 | 7,832, 6,596, 7,270 |
+| The same in CT JSON, without proofs | 552, 574, 623 | 143, 139, 137 | 6,693, 6,915, 7,037 |
+| 256 heads | 17,700, 17,800, 18,300 | 5,400, 5,900, 4,800 | 181, 137, 208; they were 16 to 19 |
+| TLS | 686, 727, 726 | 572, 641, 604 | 1,745, 1,559, 1,652 |
+
+CORES
+
+**The goal of 10,000 with new connections is missed.** A core serves 7,100, and about 6,000 with a p99 under 50 ms.
+
+## The roofline, and what stands in the way
+
+In the same runs, `net/http` answered a constant on a new connection in 60 to 67 µs. The relay answered four current heads with their proofs in 62 to 65.
+
+| Part of 138 µs | µs | How it is known |
+|---|---|---|
+| A connection, and an answer from memory | 63 | that measurement. About 40 are the kernel's, a quarter of which is the client's side of loopback. |
+| 0.18 collects | 10 | at the same price |
+| 3.1 look-ups in pages | 65 | the rest. By the profile: hashes and parsing 18, reading 15, finding the block 10, the head and its holders 7. |
+
+The floor of the issue, a bare server with one mapped file and no collects, is 63 to 76 µs. So the door is at about twice that. No function has 5% of the profile by itself.
+The time goes to misses of the processor's caches: twelve look-ups in maps of 45,000 pages took 4.3 µs, or 360 ns each, where a block of SHA-256 took 46 ns.
+To reach 100 µs a look-up would have to take 9 µs and not 21. That needs mapped pages, which count as the relay's memory, and whose faults would show who was read before.
+
+A relay that has run for an hour looks up only 2 heads of 4, since it has the others' proofs ready. That should save about 20 µs. The longest run here was seven minutes.
+
+## Why hand-ins get tickets
+
+The guess was young heads that wait for the feed. A scratch build counted the causes, for 14,048 hand-ins in a calm network of eight relays.
+
+| Heads without a proof | |
+|---|---|
+| Settled, but larger than the pollen | 1,635 |
+| Signed between two polls, and not yet public | 49 |
+
+So 12% of hand-ins get a ticket, because the pollen is 3 to 9 s old: auditors poll in turn over 2 s, wait 1 s, and cosign every 4 s.
+Ages are even over their logarithm, so cosigning twice as often would save a ninth of the tickets (calculated), and every relay would pay for it. It stays.
+
+## What each change gains
+
+These are single runs and profiles on a busy VM, whose speed moves by a tenth. Shares are firmer than times.
+
+| Change | Gain by itself |
+|---|---|
+| More than eight heads are looked up in turns of the queue, before any check (031851cc) | Checks were 47% of such a hand-in's profile, and are gone. These heads also no longer need room on the road. |
+| A CT head is spelled as its checkpoint, and looked up (031851cc). Its plain JSON and its DER are read by hand (14492a26). | Timed only together, and with the quicker look-up: from 721 to 159 µs, where checkpoints went from 247 to 155 |
+| A canonical Ed25519 note is not spelled again (01edf47a) | `Reopen` from 6.6% to 2.4% |
+| Up to 4,096 heads are proven ahead, not 64 for each log (98c7de33) | Seven minutes after the start, proofs from the mirror fell from 8.4% to 4.3%. The rest was the proving ahead. With the row above, from 144 to 121 µs. |
+| Those proofs are made of the last pollen's, and other settled heads get theirs from a page (f6ba0b96) | From 4.3% to 1.1% |
+| Look-ups borrow their memory (270b9a77) | From 9.5 to 4.6 KB a hand-in. Allocation and marking fell from 6.6% to 3.1%. That run took 126 µs, beside other tests. |
+| No `ppoll` after a wake-up (70c863df) | Not timed. It was half of 2% at the busiest relay of 480 nodes. |
+
+**A fresh network flatters the mirror.** Heads of the relay's own lifetime are in its table, and their proofs came from the mirror, which reads older tiles from the store: about 36 µs each.
+A run of 30 s has few such heads, and a real relay has half of all. Only `-age 7m` showed it. Which heads are proven ahead follows the feed and the number of hand-ins, rounded to a power of two, and never their heads.
+They take 2 KB each. A log that stops keeps those of its last pollen, so several very busy ones could together pass the 8 MB.
+
+A second reader of JSON had been [turned down](intake-http-server.md#ct-heads-in-json) as a second opinion on a body. This one takes only flat objects with known names, and fuzz tests hold it to `encoding/json`.
+
+## Not done
+
+| Idea | Why |
+|---|---|
+| Fewer locks, more listeners | Eight cores already gave over six times one. |
+| A path for public heads that builds no `Head` | It could save the 2.4% that `Reopen` takes, and tickets, copies and crowds would each need a second form. |
+| An HTTP loop of our own | fasthttp and its hand-off take about 6%. |
+| `TCP_DEFER_ACCEPT` | Waiting for a first request was in no profile of new connections, on loopback or between zones. |
+| A cheaper TLS | The handshake is 64%: X25519 18, ML-KEM 16 and the signature 10, all in the standard library. The rest of the gap is its round trip. A busy relay should stand behind a proxy. |
+| `cryptobyte` for the DER | A test keeps the public packages to the standard library's cryptography. |
+
+**Wrong guesses:** that shared locks held eight cores back, and that tickets were a fault of the feeds.
