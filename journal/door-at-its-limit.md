@@ -8,7 +8,7 @@ The rig could not say: at 160 µs a hand-in it needs more cores than the relay. 
 ## Where it stands
 
 One relay has one core of an otherwise idle 32-core AMD EPYC VM, among eight relays and three auditors. The versions ran in turn, three times for 5 s, and three such networks ran side by side.
-The ECDSA and TLS rows have a day of history. Both columns are CPU for a hand-in, with its collects. The second also has [the quicker look-up](whole-almanac.md) and a cheaper count of holders.
+The ECDSA and TLS rows have a day of history. Both columns are CPU for a hand-in, with its collects. The second also has [the quicker look-up](page-look-up.md) and a cheaper count of holders.
 
 | Clients | 748c75c5, µs | 70c863df, µs | Hand-ins a second now |
 |---|---|---|---|
@@ -20,9 +20,19 @@ The ECDSA and TLS rows have a day of history. Both columns are CPU for a hand-in
 | 256 heads | 17,700, 17,800, 18,300 | 5,400, 5,900, 4,800 | 181, 137, 208; they were 16 to 19 |
 | TLS | 686, 727, 726 | 572, 641, 604 | 1,745, 1,559, 1,652 |
 
-CORES
+Then one core and eight, with one network at a time and 256 hand-ins under way for each core. Each version ran three times, in turn with 748c75c5.
 
-**The goal of 10,000 with new connections is missed.** A core serves 7,100, and about 6,000 with a p99 under 50 ms.
+| Hand-ins a second | One core | Eight | Medians' ratio |
+|---|---|---|---|
+| 748c75c5, six runs | 4,002 to 5,159 | 28,283 to 32,253 | 6.4 |
+| 756561c9, with the quicker look-up | 6,305, 6,540, 7,091 | 49,462, 41,335, 47,574 | 7.3 |
+| e1f93496, with all below | 7,751, 8,424, 7,045 | 34,687, 32,587, 38,103; **8.6, 12.4 and 5.6% turned away** | **4.5** |
+
+The last row is worse, and misses the goal of six. The likely cause is 4db246e5, which resets connections once the kernel's queue of 4,096 is half full. These clients keep 2,048 under way, beside their collects,
+though that is only 40 ms of work. Resets take one lock, and a client that got one rests for 100 ms. One core with 2,500 under way turned 15% away, and 1% with the bound at three quarters (one run each).
+With 2,048 it turned none away. The bound stays, since it keeps forks from being dropped unread, and no surge was run with another. Eight cores were not timed again with fewer under way, which `-in-flight` allows.
+
+**The goal of 10,000 with new connections is missed.** A core serves 7,100 beside two other networks and 7,800 alone, and about 6,000 with a p99 under 50 ms.
 
 ## The roofline, and what stands in the way
 
@@ -76,11 +86,11 @@ A second reader of JSON had been [turned down](intake-http-server.md#ct-heads-in
 
 | Idea | Why |
 |---|---|
-| Fewer locks, more listeners | Eight cores already gave over six times one. |
+| Fewer locks, more listeners | Eight cores gave over six times one while nothing was turned away. |
 | A path for public heads that builds no `Head` | It could save the 2.4% that `Reopen` takes, and tickets, copies and crowds would each need a second form. |
 | An HTTP loop of our own | fasthttp and its hand-off take about 6%. |
 | `TCP_DEFER_ACCEPT` | Waiting for a first request was in no profile of new connections, on loopback or between zones. |
 | A cheaper TLS | The handshake is 64%: X25519 18, ML-KEM 16 and the signature 10, all in the standard library. The rest of the gap is its round trip. A busy relay should stand behind a proxy. |
 | `cryptobyte` for the DER | A test keeps the public packages to the standard library's cryptography. |
 
-**Wrong guesses:** that shared locks held eight cores back, and that tickets were a fault of the feeds.
+**Wrong guesses:** that shared locks held eight cores back in calm, and that tickets were a fault of the feeds.

@@ -54,6 +54,7 @@ type options struct {
 	relayCount, window     int
 	rate, nodeCores        int
 	firstCore, firstPort   int
+	inFlight               int
 	verbose                bool
 	spacing                int64
 }
@@ -113,6 +114,7 @@ func parseFlags(args []string) (o options, chosen []row, err error) {
 	flags.IntVar(&o.window, "window", 6_000_000, "the public heads in a full window")
 	flags.Int64Var(&o.spacing, "spacing", 1, "entries from one old head to the next; from 256 up, each costs its log a tile")
 	flags.IntVar(&o.nodeCores, "cores", 1, "the cores of the measured relay")
+	flags.IntVar(&o.inFlight, "in-flight", 0, "the hand-ins under way in the mature rows (default: 256 for each core)")
 	flags.IntVar(&o.firstCore, "first-core", 0, "use no core below this one")
 	flags.IntVar(&o.firstPort, "first-port", 0, "listen on ports from this one up (default: any free ones)")
 	flags.BoolVar(&o.verbose, "verbose", false, "show each step of the search for the best rate")

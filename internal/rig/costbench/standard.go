@@ -158,7 +158,7 @@ func (b *bench) warmUp(ctx context.Context, v *visitors, cold bool) error {
 
 // visit notes what one way of coming costs the relay. Tickets are collected for as long as hand-ins come.
 func (b *bench) visit(ctx context.Context, v *visitors) error {
-	inFlight, rate := busyHeads*max(b.nodeCores, 1), 0.0
+	inFlight, rate := cmp.Or(b.inFlight, busyHeads*max(b.nodeCores, 1)), 0.0
 	if v.paced {
 		inFlight, rate = 2*inFlight, float64(b.rate)
 	} else if v.heads > 0 {
