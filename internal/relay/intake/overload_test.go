@@ -17,6 +17,7 @@ import (
 
 	"github.com/valyala/fasthttp"
 
+	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/bubble"
 	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/machine/visitor"
@@ -215,9 +216,17 @@ func TestAConflictGoesFirstThroughAFullQueue(t *testing.T) {
 	}
 }
 
+// A slowBackend makes the check of each head last a millisecond.
+type slowBackend struct{ *fakeBackend }
+
+func (b slowBackend) Logs() *head.Logs {
+	time.Sleep(time.Millisecond)
+	return b.fakeBackend.Logs()
+}
+
 func TestAHeadThatGotRetryUnreadIsMixedInSeconds(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		backend := newFakeBackend()
+		backend := slowBackend{newFakeBackend()}
 		d := newDesk(backend, usual, newMetrics(nil))
 		fill(d.checks, 1, 4000, false, turnBytes)
 		flood(d, 100)

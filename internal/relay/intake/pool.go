@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// Each doubling of the batches that a source has lately left lowers its priority. It is light for the first few.
-	doublings, lightDoublings = 12, 3
+	// Each doubling of the heads that a source has lately left lowers its priority. It is light for the first few.
+	doublings, lightDoublings = 15, 6
 	// A batch takes batchBytes of memory beside its heads.
 	batchBytes = 96
 	// A client that comes again with the same heads within repeatLife repeats itself.
@@ -61,7 +61,7 @@ func (p packed) appendItems(items []item) []item {
 type priority int
 
 func priorityOf(heads int, conflicts bool) priority {
-	p := priority(2 * min(bits.Len(uint(heads/turnHeads)), doublings))
+	p := priority(2 * min(bits.Len(uint(heads)), doublings))
 	if !conflicts {
 		p++
 	}

@@ -34,7 +34,7 @@ func TestThePorchTurnsAwayOnlyWhatTheDeskWould(t *testing.T) {
 	if f.porch.turnsAway(client(1), ordinary, never) {
 		t.Error("a relay with room turned a hand-in away")
 	}
-	if !f.porch.turnsAway(client(1), ordinary, func() bool { return true }) || !f.desk.late.isPressed() {
+	if !f.porch.turnsAway(client(1), ordinary, func() bool { return true }) || f.desk.late.isEmpty() {
 		t.Error("a hand-in that waited too long was let in, or its head was not kept for later")
 	}
 	backend.full.Store(true)
