@@ -12,3 +12,9 @@
 A log that refuses only some requests has more failed polls. With 60% refused at random, 159 and 182 of 360 samples of the status had a `poll_error`, against 37 and 42 before. The mean lag went from about 6 entries to about 7.
 
 **Tests.** `TestALogThatRefusesEveryPollIsNotAskedMoreForThat` (sim).
+
+## With the new pace
+
+The count of bare refusals is gone: pauses grow by a quarter from the first one, which keeps that test's bound. A poll that is only throttled now shows an error once no head has come for a minute, and `throttled` at once.
+With 60% refused at random, 39 of 40 runs of `TestALogThatRefusesSomeRequestsSeldomShowsAPollError` had no `poll_error` in 900 samples, and one had 273, of 225 allowed. So it is allowed to fail, where it was expected to.
+In a traced run of an earlier step, the cause was a run of refusals that passed a minute, after which the pauses double. Much of the gain is the later showing, not more answers.

@@ -6,10 +6,15 @@
 
 **Cause.** The auditor's own silence during the pause counted as the log's.
 
-**Fix.** While polls show that the log grows, its last stated pause does not count. **Still open** for a log that no poll has shown to grow within `withholding`: an idle one, or one whose pause also stops the polls. Until the pause ends, that looks just like a log that turns every question away, which `TestALogThatAnswersEveryQuestionWithAPauseIsReported` wants reported before then. Only a request during the pause could tell them apart, and the log has asked for none.
+**First fix.** While polls showed that the log grew, its last stated pause did not count. That left out an idle log, and one whose pause also stops the polls.
+Until the pause ends, those look just like a log that turns every question away, which `TestALogThatAnswersEveryQuestionWithAPauseIsReported` wants reported in 12 minutes.
 
-**Cost.** A growing log that hides a proof behind pauses is reported later by one pause, at most an hour.
+**Fix.** A wait counts only once the log refuses again, for questions and for a tip that lags. Eleven minutes into a longer pause, the auditor asks one question.
+A refusal that names the same end as before does not count. Polls still keep to the whole pause.
 
-**Tests.** `TestOneLongPauseGetsNoGrowingLogReported`, `TestAGrowingLogThatRenewsItsLongPauseIsReported`; `TestOneLongPauseGetsNoIdleLogReported` and `TestOneLongPauseThatAlsoStopsPollsGetsNoGrowingLogReported` are expected to fail (sim).
+**Cost.** A log that asked for an hour's pause gets a request from each auditor every 11 minutes. One that hides a proof behind a pause with a fixed end is reported after an hour,
+and by calculation after three if it answers other questions; an idle one took ten minutes. Its fork is held at once.
+An honest log is still reported if it refuses that question with the same number of seconds as before, or with an end that is over an hour away. Nothing tells it from one that withholds.
 
-**The ways left** each break something else. Excusing the first pause of an idle log too lets a forking log be unreported for an hour, where its test allows 12 minutes. Asking once during the pause ignores `Retry-After`, which `TestPausesWhenAsked` forbids. Excusing only pauses of up to two minutes would pass the marked tests, and change nothing under the default of ten minutes. None was built.
+**Tests.** `TestOneLongPauseGetsNoGrowingLogReported`, `TestOneLongPauseGetsNoIdleLogReported`, `TestOneLongPauseThatAlsoStopsPollsGetsNoGrowingLogReported`, `TestOneLongPauseForTheTipsHashesGetsNoLogReported`,
+`TestALogThatKeepsToTheEndOfItsPauseIsNotReported`, `TestAGrowingLogThatRenewsItsLongPauseIsReported` (sim). [Figures with real processes](../logs-under-load.md).

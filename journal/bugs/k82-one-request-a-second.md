@@ -71,3 +71,8 @@ While no home that has the link answers, the head still shows as unresolved. Tes
 One trace also had an auditor whose polls all lost for three minutes. It followed the others' tips.
 
 **Tests.** `TestWaitingInLineLengthensNoPause` (judge), `TestAPolledHeadWhoseProofComesAfterTheNextHeadBecomesCommon` (sim).
+
+## With the new pace
+
+[It](../logs-under-load.md) is about as fast. For an RFC 6962 log and 1, 2, 3 and 5 auditors, the median and the worst of ten simulated runs were 29 and 30 s, 38 and 46, 39 and 58, and 45 and 59.
+Before, 12 of 32 such runs took over 41 s, and the worst 55 s; now about 15 of 40 do. A first version that went below one request a second after two refusals had medians of about 56 s with two or more auditors.
