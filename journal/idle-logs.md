@@ -12,9 +12,9 @@ Each "before" is one run. Without URLs it had the new [pace](logs-under-load.md)
 | 4,000 logs | | Auditors are ready after | Relay | Auditor |
 |---|---|---|---|---|
 | with no `url` and no head | before | 123 s | 66 to 70%, 271 MiB | 13 to 14%, 400 MiB |
-| | after | @NONE |
+| | after | 2.7 to 3.7 s; a restart 3.0 to 3.8 s (two runs) | 2%, 106 to 113 MiB | 7 to 9%, 158 to 184 MiB |
 | polled, of about 1,000 entries, all with pollen | before | 26 to 29 s | 45 to 49%, 340 MiB | 60 to 62%, 960 MiB |
-| | after | @URL |
+| | after | 8.9 to 11.5 s; a restart 13.3 to 16.4 s (three runs) | 6 to 8%, 189 to 203 MiB | 15 to 21%, 429 to 458 MiB |
 
 ## Causes
 

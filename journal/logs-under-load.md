@@ -7,7 +7,7 @@ Independent tests with real processes found three ways in which an honest log wa
 ## Results
 
 3 relays and 2 auditors as processes, against a tiled mock log on loopback, on three cores that other such runs shared. "Before" is 748c75c5.
-The first four rows have `withholding = 40s`. Where a cell has several figures, each is one run.
+The first four rows have `withholding = 40s`. Where a cell has several figures, each is one run. Old and new ran side by side.
 
 | The log | Before | After |
 |---|---|---|
@@ -15,7 +15,7 @@ The first four rows have `withholding = 40s`. Where a cell has several figures, 
 | has a balancer whose open connections reach a stale back end | reported after 49 s | not reported in 130 s; proven after 2.7 s |
 | answers each auditor's first question with `Retry-After: 70` | reported after 42 s | not reported in 130 s; proven after 71 s |
 | never answers for a tile | held after 4.1 s, reported after 146 s | held after 2.6 s, reported after 167 s |
-| always refuses one tile, with a date in the past | 200 other heads in @BAD0 | @BAD1, as with a 404 |
+| always refuses one tile, with a date in the past | 200 other heads in 103, 103, 103 s | 3, 3, 3 s, as with a 404 |
 | allows ten requests a minute; no clients | 30 served, 180 refused in minutes three to five | 31 served, 4 refused; in the first two minutes 20 and 43 |
 | labels a partial tile's 404 as gzip | not followed in 30 s | followed after 2.1 s |
 
@@ -23,7 +23,11 @@ These allow ten requests a second to both auditors together, and get 200 old hea
 
 | Its refusal | Before: refused for each served | seconds | After: refused for each served | seconds |
 |---|---|---|---|---|
-@ROWS
+| 502 | 17, 18, 17 | 27, 28, 28 | 0.38, 0.48, 0.34 | 45, 44, 44 |
+| 503 | 17, 16, 18 | 27, 27, 28 | 0.26, 0.49, 0.48 | 33, 37, 47 |
+| 408 | 20, 20, 19 | 28, 29, 30 | 0.37, 0.59, 0.34 | 39, 39, 45 |
+| 502 with `Retry-After: 2` | 17, 17, 15 | 25, 27, 31 | 0.50, 0.50, 0.16 | 35, 31, 38 |
+| 429 with that, labelled as gzip | 10, 10, 10 | 28, 26, 29 | 0.13, 0.10, 0.19 | 31, 25, 34 |
 
 So the log gets far fewer requests, and **the heads take longer**. Ignoring a limit was the quickest way to use it up.
 
