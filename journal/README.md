@@ -138,7 +138,7 @@ The [threat model](../docs/threat-model.md#what-no-design-avoids) argues that no
 
 | Id | What happens | State | Test | Journal |
 |---|---|---|---|---|
-| K980 | Pages said of a relay's URL what they could not know | fixed | see its file | [K980](bugs/k980-pages-that-could-not-know.md) |
+| K980 | Pages said of a relay's URL what they could not know | fixed | `TestWithoutACrowdAShutRelayDoesNotSayThatItTakesHeads`, `TestARelayWithoutAuditorsDoesNotBlameItsURL`, `TestAnAuditorDoesNotFileAShutRelayAmongTheWell` (sim) | [K980](bugs/k980-pages-that-could-not-know.md) |
 | K931 | Clients stopped following a ticket at `held` | fixed | `TestAVictimFollowsAHeldTicketToItsVerdict` (client) | [K931](bugs/k931-clients-stop-at-held.md) |
 | K970 | Two neighbours that withheld their word for one public head saw a question whenever it was handed in | fixed: it takes three | `TestNeighboursThatWithholdAWordDoNotSeeWhenItsHeadIsHandedIn` (sim) | [K970](bugs/k970-withheld-word.md) |
 | K961 | A poll before a restarted auditor had read its pledges took back a report of withholding | fixed | `TestAPollBeforeThePledgesAreReadEndsNoStall` (mirror) | [K961](bugs/k961-a-poll-before-the-pledges.md) |

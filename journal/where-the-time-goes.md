@@ -784,3 +784,7 @@ Heads that ended at the door: 99.3%
   auditors up to the 90%     72        8.8     3.0        3.3  84.9                 1.1       1.3
               the others      8        9.8     4.5        6.4  79.3                 1.7       2.3
 ```
+
+## Ten minutes at the peak
+
+The questions for the same machines: does the peak hold for ten minutes, in which pages are bound and merged and memory can grow? And what do clients see when the busiest relay, two auditors and then a zone die at the peak?
