@@ -209,7 +209,7 @@ func (r *Relay) hasWayOut() bool { return r.mix.HasWayOut() }
 
 // queued counts nothing without a road, since heirs could then do no better.
 func (r *Relay) queued() int {
-	if load := r.load(); !load.HasRoad || load.Waiting == 0 {
+	if load := r.mix.Load(); !load.HasRoad || load.Waiting == 0 {
 		return 0
 	}
 	return r.mix.Bytes()
