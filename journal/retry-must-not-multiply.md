@@ -66,6 +66,6 @@ That fits the forks that got `retry` at full size and never came out, though tho
 
 ## Open
 
-- Where relays' own cores are the limit, an old fork that gets `retry` is lost once the memory for unread heads is full: 16 of 32 at twice the capacity, in the simulation.
+- Where relays' own cores are the limit, an old fork that gets `retry` is lost once the memory for unread heads is full: 16 of 32 at twice the capacity, in the simulation. [A spool](spooling-unread-heads.md) has since cured that.
 - Impatient clients make up to seven times the requests, and the busiest relay on a shared core then only refuses. Twelve relays on one core served 470 to 680 a second of about 890, and f30f5db8 400 to 810, one run each.
 - `TestSixtyRelaySet` needs 16 cores, and was not run for this.
