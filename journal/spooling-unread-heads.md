@@ -27,7 +27,9 @@ With it a refusal took about 76 µs, against 130 to 165 for serving, and the poo
 The price is that a fork which only the almanac refutes waits in the spool like any other.
 
 **The kernel's queue.** A connection was late after 500 ms. But a queue of 4,096 overflows before that at any relay that reads over 8,200 a second, and the kernel then drops forks unseen.
-A queue that is half full now counts as late too. That is by calculation and has a test: my clients could not overload a whole mature core.
+So I made a queue that is half full count as late too (4db246e5). That was by calculation: my clients could not overload a whole mature core.
+It was too eager. A benchmark with 2,048 clients in flight on eight cores fell from 47,570 a second to 34,690, with 6 to 12% reset, though that queue is 40 ms of work. This rule is the likely cause.
+Now the queue must be three quarters full, and the connection must have waited 100 ms. The tables below are from before that change, and the benchmark was not repeated on eight cores.
 
 One relay on half a core, acknowledged a second, one run a row. The door got faster between the rows, and the host's speed moved by a fifth.
 
@@ -88,6 +90,6 @@ Its refuted forks still take up to 5.3 to 8.9 s in four of the cases.
 | | Before | After |
 |---|---|---|
 | Queues at the door and in the backlog | 9: checks, tickets, reads, late, parked, three classes, the saver | 9: pool and spool in place of late and parked |
-| Limiters on what is turned away | 5: the late queue's room, the parked jobs' room, their rate, a sixteenth of a core, three minutes of spare heads | 8: the pool's room, the spool's room, its lead on the road, two readers' shares, three minutes of spare heads for heavy sources, the half-full queue, the floor |
+| Limiters on what is turned away | 5: the late queue's room, the parked jobs' room, their rate, a sixteenth of a core, three minutes of spare heads | 8: the pool's room, the spool's room, its lead on the road, two readers' shares, three minutes of spare heads for heavy sources, the nearly full queue, the floor |
 
 The product grew by about 510 lines. One pool for all of the door was not found: checks have a client that waits, and tickets and reads have tests that they take no room from hand-ins.

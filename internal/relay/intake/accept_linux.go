@@ -76,7 +76,7 @@ func (l *leanListener) isCrowded(listening rawsocket.FD) bool {
 	if l.taken.Add(1)%acceptedAtOnce == 0 {
 		// Of a listener, these two fields have the length of its queue and the bound on that.
 		info, err := listening.Info()
-		l.crowded.Store(err == nil && info.Unacked > info.Sacked/2)
+		l.crowded.Store(err == nil && info.Unacked > info.Sacked/4*3)
 	}
 	return l.crowded.Load()
 }
@@ -95,7 +95,7 @@ func (p *porch) admit(ln net.Listener) (net.Conn, error) {
 		if s == nil {
 			return nil, err
 		}
-		isLate := func() bool { return s.crowded || s.state().isLate() }
+		isLate := func() bool { return s.state().isLate() }
 		n, _ := s.fd.Peek(p.peeked[:])
 		if !p.turnsAway(visitor.Plain(s.peer.Addr()), p.peeked[:n], isLate) {
 			return s, nil

@@ -8,6 +8,9 @@ import (
 // longestProbe bounds the wait for the reset of a client that may have left.
 const longestProbe = 500 * time.Millisecond
 
+// crowdedWait is the least that is late. Many cores drain a whole queue sooner, so its length alone says nothing.
+const crowdedWait = 100 * time.Millisecond
+
 // answerStart is how every answer begins.
 const answerStart = "H"
 
@@ -17,12 +20,14 @@ type socketState struct {
 	reset     bool
 	roundTrip time.Duration
 	silent    time.Duration // since its last bytes came
-	// crowded is set if it was accepted from a queue that was over half full. A full one drops connections unread.
+	// crowded is set if it was accepted from a queue that was nearly full. A full one drops connections unread.
 	crowded bool
 }
 
 // isLate reports whether more connections come than the relay can serve.
-func (s socketState) isLate() bool { return s.crowded || s.silent > 2*maxRound }
+func (s socketState) isLate() bool {
+	return s.silent > 2*maxRound || s.crowded && s.silent > crowdedWait
+}
 
 // A kernelSocket is a connection on a system that tells more of it than package net does.
 type kernelSocket interface {

@@ -220,6 +220,7 @@ func wantResetsInARow(t *testing.T, backend Backend, want uint32) {
 		defer conn.Close()
 		must.Get(conn.Write(requestOf(api.PollinatePath, "", note(2))))
 	}
+	time.Sleep(2 * crowdedWait)
 	p, taken := newFront(t.Context(), Config{Backend: backend}).porch, &ln.(*leanListener).taken
 	for longest := uint32(0); ; {
 		before := taken.Load()
@@ -233,5 +234,11 @@ func wantResetsInARow(t *testing.T, backend Backend, want uint32) {
 		} else if longest == want {
 			return
 		}
+	}
+}
+
+func TestAFullQueueThatDrainsQuicklyIsNotLate(t *testing.T) {
+	if (socketState{crowded: true, silent: 40 * time.Millisecond}).isLate() {
+		t.Error("a connection is late after 40 ms")
 	}
 }
