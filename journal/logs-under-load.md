@@ -77,6 +77,7 @@ Not halving the gain for refusals within a second changed nothing. Letting the g
 ## Open
 
 - A log that limits only old tiles or proofs, to under one a second, still refuses most requests. Two auditors that share a limit with no burst have up to half refused.
+- A new tile that is always refused slows all requests to its log for about two minutes, by calculation.
 - A log that takes over a minute to begin an answer is reported.
 - [K82](bugs/k82-one-request-a-second.md) and [K225](bugs/k225-hashes-late-under-all-quirks.md) are as they were, and [K288](bugs/k288-refused-polls-are-repeated.md) is rare.
 

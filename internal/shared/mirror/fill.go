@@ -18,6 +18,8 @@ const (
 	hourHashes = 2048 * tileWidth
 	// intakeBurst leaves a relay that has just fetched its hour room to follow.
 	intakeBurst = hourHashes + 8*pageHashes
+	// urgentFor is how long tiles that fail still go ahead of old heads. Until then their refusals slow all requests.
+	urgentFor = 30 * time.Second
 	// batchTiles bounds the tiles of a gap that are requested at once.
 	batchTiles = 8
 )
@@ -41,7 +43,7 @@ func (m *Mirror) fillGaps(ctx context.Context) {
 // sweep goes down once through the gaps, so that tiles which never come keep no others from coming.
 func (m *Mirror) sweep(ctx context.Context, log *head.Log, entries span, failures *backoff) {
 	for m.lacks(entries) {
-		asked, gained := m.fill(ctx, log, entries, failures.since.IsZero())
+		asked, gained := m.fill(ctx, log, entries, failures.since.IsZero() || time.Since(failures.since) < urgentFor)
 		var wait time.Duration
 		switch {
 		case asked == entries.Hi: // the intake is used up
@@ -66,11 +68,11 @@ func (m *Mirror) lacks(entries span) bool {
 
 // fill asks for the newest few tiles of the gaps among some entries, as far as the
 // intake allows. It returns the size down to which it has asked, and whether any came.
-func (m *Mirror) fill(ctx context.Context, log *head.Log, entries span, isFirstTry bool) (asked int64, gained bool) {
+func (m *Mirror) fill(ctx context.Context, log *head.Log, entries span, mayHurry bool) (asked int64, gained bool) {
 	client := m.source(log)
 	m.mu.Lock()
 	gaps := m.gaps.within(entries)
-	if isFirstTry && gaps.total() <= pageHashes { // part of keeping up, so it does not queue behind old heads
+	if mayHurry && gaps.total() <= pageHashes { // part of keeping up, so it does not queue behind old heads
 		ctx = source.Urgent(ctx)
 	}
 	tiles := gaps.newestTiles(min(batchTiles, int(m.intake.Tokens())/tileWidth))
