@@ -29,7 +29,7 @@ The price is that a fork which only the almanac refutes waits in the spool like 
 **The kernel's queue.** A connection was late after 500 ms. But a queue of 4,096 overflows before that at any relay that reads over 8,200 a second, and the kernel then drops forks unseen.
 So I made a queue that is half full count as late too (4db246e5). That was by calculation: my clients could not overload a whole mature core.
 It was too eager. A benchmark with 2,048 clients in flight on eight cores fell from 47,570 a second to 34,690, with 6 to 12% reset, though that queue is 40 ms of work. This rule is the likely cause.
-Now the queue must be three quarters full, and the connection must have waited 100 ms. The tables below are from before that change, and the benchmark was not repeated on eight cores.
+Now the queue must be three quarters full, and the connection must have waited 100 ms. That is 0986c07e. All but one row below are from before it, and the benchmark was not repeated on eight cores.
 
 One relay on half a core, acknowledged a second, one run a row. The door got faster between the rows, and the host's speed moved by a fifth.
 
@@ -54,6 +54,7 @@ Cells have acknowledgements within 2 s a second, and the worst refuted fork. Bol
 | That at f0cc419b | 800 | 767; 1.8 s | **677**; 2.1 s | **449**; **5.6 s** | 494; 1.6 s |
 | One mature relay on half a core, before; at 1.6, 3.2 and 6.4 times | 2,500 or more | **2,046**; 1.1 s | **1,257**; 2.8 s | **1,210**; **1 of 7 lost** | not run |
 | That at f0cc419b | 4,000 | **1,531**; 3.5 s | **1,906**; 3.5 s | beyond the clients | **1,132** of 2,000; 1.5 s |
+| That at 0986c07e | 4,000 | **2,780**; 1.3 s | **1,666**; **1 of 6 lost** | beyond the clients | not run |
 | A cold network on one core, with clients that retry | 330 | 659; 2.7 s | 825; 4.3 s | **233**; **11 s** | 288; **6.8 s**, in a run of its own |
 | A mature network on one core; at 2 and 4.7 times | 3,000 | 2,771; **5.3 s** | 3,042; **1 of 6 not out** | beyond the clients | not run |
 
