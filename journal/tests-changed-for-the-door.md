@@ -1,6 +1,6 @@
 # The tests that changed for the door
 
-This is a second reading, by a model that wrote none of the changes. It covers each test, scenario, liar and load generator of 748c75c5 that had changed or gone by 312e02ca.
+This is a second reading, by a model that wrote none of the changes. It covers each test, scenario, liar and load generator of 748c75c5 that had changed or gone by ae7ece80.
 It went by the diff, and then compared that with the authors' lists. The checker and the existing scenarios' TOML files are unchanged. The reader's own three repairs have had no second reading.
 
 A test may change for a new rule, or give way to one as strict. A mark goes when its bug is cured.
