@@ -1,7 +1,7 @@
 # The journal
 
 This folder has a file for each key decision of the design, with what failed, and `bugs` has one for each bug. This page lists the bugs.
-[Where the time goes](where-the-time-goes.md) has the runs at full size, and [another page](tests-changed-for-the-heartbeat.md) the tests that changed with the heartbeat.
+[Where the time goes](where-the-time-goes.md) has the runs at full size, and two pages have the tests that changed with [the heartbeat](tests-changed-for-the-heartbeat.md) and [the door](tests-changed-for-the-door.md).
 Ids up to K67 were known of the release b7e22d2, up to K82 of d59e502, and up to K291 of a584703. Independent tests of that release and of its fixes found the later ones; [what those fixes cost](cost-of-the-fixes.md) has a page of its own. Those with N are of the redesign and its fixes. Independent tests found most others: of the core (A, C, D, E, J, O, T, V), the clients (B, L, M, F, S) and the operator's tools (I, P, Q).
 Stricter checks found those with R, and following leads or testing fixes those with G, H, U, W, X, Y and Z. A test's package is in brackets. The tests of open bugs are marked with `internal/machine/knownbug`.
 
@@ -9,6 +9,7 @@ Stricter checks found those with R, and following leads or testing fixes those w
 
 | Id | What happens | State | Test | Journal |
 |---|---|---|---|---|
+| K981 | A log that allows ten requests a minute and says `Retry-After: 1` refuses about ten for each answer | open: one fix was tried | expected to fail: `TestALogThatAllowsTenRequestsAMinuteServesMostOfThem`, with too short a pause (sim) | [under load](logs-under-load.md#open) |
 | K951 | A site that cannot call out, and has an auditor but no crowd, keeps its forks until it can | open; no fix tried | expected to fail: `TestAForkGetsOutOfASiteThatHasAnAuditor` (sim) | [K951](bugs/k951-a-site-with-an-auditor.md) |
 | K942 | A retired log has no pollen once it is listed again, if its auditors left while it was unlisted | open; no fix tried | expected to fail: `TestThePollenOfARetiredLogOutlivesAuditorsThatLeaveWhileItIsUnlisted` (sim) | [K942](bugs/k942-pollen-of-a-relisted-log.md) |
 | K941 | A report of withholding is gone for one `withholding` after a sole auditor's new disk, or new disks in turn while the log is unlisted | open; no fix tried | expected to fail, for the sole auditor: `TestAReportOfWithholdingOutlivesASoleAuditorsDisk` (sim) | [K941](bugs/k941-withholding-after-a-new-disk.md) |
@@ -108,7 +109,7 @@ Stricter checks found those with R, and following leads or testing fixes those w
 | K159 | On full cores, an edition starts an overload that outlasts it | open: a serving node paces its pulls, and two changes to `Keep` brought no gain | none, since it needs real cores; `zones/third-replaced` with 40 nodes at 350 a second on three cores | [K159](bugs/k159-an-edition-lifts-every-brake.md) |
 | K142 | An auditor that restarted soon after a network's founding waited for a dead relay | fixed, unless d59e502 founded it or the auditor lost its disk in those seconds: then it cannot know | `TestAnAuditorCountsTheNewDisksBesideWhichItCaughtUp` (feed) | [k142](bugs/k142-half-founded.md) |
 | K141 | At full size, a slow log multiplies the auditors' work, and can take one past its 1 GiB | fixed in the simulation and among 12 auditors, and not run at full size; each auditor still checks and stores every unresolved head | `TestASlowLogGetsEachQuestionOnceAndFewAtATime`, `TestAFloodAtASilentLogIsHeldEverywhereAndHoldsUpNoOtherLog` (sim) | [slow log](a-slow-log-got-more-work.md), [one line](heads-that-wait-for-their-log.md) |
-| K48 | With too few cores the network falls behind, and forks wait | partly fixed: the network goes on past its capacity, but a relay whose core is full loses old forks that it answered with `retry`, and refuted forks can miss 5 s | expected to fail: `TestAFullRelayReadsAnOldForkBehindThousandsOfClients` (intake), and single goals in `surge_goals_test.go` (sim); allowed to fail: `TestFloodReplayOnItsShareOfCores` (test/scenarios) | [k48](bugs/k48-overload.md), [simulated](simulated-overload.md) |
+| K48 | With too few cores the network falls behind, and forks wait | partly fixed: at twice the capacity no old fork is lost while the spool has room. One relay serves 40 to 96% of its capacity beyond it, refuted forks can miss 5 s, and a cold network had not recovered 36 s after ten times | expected to fail: single goals in `surge_goals_test.go` (sim); allowed to fail: `TestFloodReplayOnItsShareOfCores` (test/scenarios) | [k48](bugs/k48-overload.md), [simulated](simulated-overload.md), [spool](spooling-unread-heads.md) |
 | K132 | An auditor keeps a lying relay's heads without a bound | open | expected to fail: `TestARelayCannotBringAnAuditorUnstampedHeadsWithoutEnd` (home) | [gaps](store-gaps.md) |
 | K89 | A small shortage starves the busiest relays, and a slow door kept a burst's first clients waiting | the door is fixed; the road partly: the busiest relay is 39 to 45 s behind, and was 67 | expected to fail: `TestACrowdedRoadStarvesNoRelay` (mix); `TestTheFirstClientsOfABurstAreServedWithinASecond` (intake), `TestAHeadThatIsDrawnAgainKeepsItsPlace` (flow) | [k89](bugs/k89-shortage.md) |
 | K70 | After a burst or an outage, the backlog sustained itself | partly fixed: it shrinks, but near capacity the busiest relay drains too slowly (K89), and on one core the store's mending after a partition held up the drain (no test) | `TestALateReceiptCountsOnce` (flow), `TestOverloadMakesNoWorkAndHidesNoFork` (sim) | [switch](road-switch.md), [cases](overload-cases.md) |
@@ -185,7 +186,7 @@ The [threat model](../docs/threat-model.md#what-no-design-avoids) argues that no
 | K243 | Misdated evidence; one relay could backdate a fork | fixed for listed logs | `TestOneRelaysDateDoesNotCountAtANewDisk` (sim), `TestOneRelayCannotBackdateEvidenceAtANodeThatCatchesUp` (ledger) | [k243](bugs/k243-misdated-evidence.md) |
 | K197 | A full relay went on pulling heads that it had no room for | fixed; its clients still get `retry` while an auditor is away | `TestAFullRelayStopsPullingHeadsThatItHasNoRoomFor` (home) | [K197](bugs/k197-full-relay-goes-on-pulling.md) |
 | K179 | A relay's restart lost the heads that got `retry` | fixed, but for a crash's last second | `TestARelaysRestartLosesNoForkThatGotRetry` (sim) | [K179](bugs/k179-restart-forgets-a-crowd.md) |
-| K48 (old fork) | A full relay dropped every old fork unread | fixed for about 2,000 heads, shared among addresses | `TestAFullRelayReadsAForkThatItsMirrorCannotJudge` (intake) | [k48](bugs/k48-overload.md) |
+| K48 (old fork) | A full relay dropped every old fork unread | fixed up to a quarter of the disk budget | `TestAFullRelayReadsAnOldForkBehindThousandsOfClients` (intake) | [spool](spooling-unread-heads.md) |
 | F10 (silent holders) | A fork kept a later date if no holder answered at once | fixed | `TestAForkGetsItsDateBackThoughNoHolderAnswersAtFirst` (sim) | [F10](bugs/f10-forks-listed-again.md) |
 | I6 (hashes) | New disks in turn lost the hashes of a log that the directory had lost | fixed | `TestTheHashesOfALogThatTheDirectoryHasLostOutliveNewDisksInTurn` (sim) | [I6](bugs/i6-disks-while-unlisted.md) |
 | K798 | After the upgrade, a staying auditor was unready while another was leaving (caused by K790's fix) | fixed | `TestAnUpgradedAuditorWhoseWitnessCallsPassedItsPollsIsReadyBesideALeaver` (sim) | [k798](bugs/k798-a-staying-auditor-waits.md) |

@@ -79,7 +79,8 @@ Not halving the gain for refusals within a second changed nothing. Letting the g
 - A log that limits only old tiles or proofs, to under one a second, still refuses most requests. Two auditors that share a limit with no burst have up to half refused.
 - A new tile that is always refused slows all requests to its log for about two minutes, by calculation.
 - An independent check with real processes found three more. A log that allows ten requests a minute and says `Retry-After: 1` had 204 refused for 21 served, in minutes 6 to 8: only bare refusals lower the rate that far.
-  A fixed window refuses most for 4 to 6 minutes. One old tile that is refused with `Retry-After: 0` made 200 other heads take 20 to 30 s, against 5: that counts as a second's pause for all.
+  A fixed window refuses most for 4 to 6 minutes. One old tile that is refused with `Retry-After: 0` made 200 other heads take 20 to 30 s, against 5: that counted as a second's pause for all, and now states nothing.
+  For the first (K981), letting stated pauses begin a ration too brought the simulation from 505 and 631 refused for 60 served to between 11 and 437, in 12 runs. The repetition must then wait its second, and one in six is answered by chance, which ends the ration. It was taken out again.
 - A log that takes over a minute to begin an answer is reported.
 - [K82](bugs/k82-one-request-a-second.md) and [K225](bugs/k225-hashes-late-under-all-quirks.md) are as they were, and [K288](bugs/k288-refused-polls-are-repeated.md) is rare.
 

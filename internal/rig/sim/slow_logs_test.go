@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"strings"
@@ -12,6 +13,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"keelstone.example/treepollen/internal/machine/clock"
+	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/rig/sim"
 	"keelstone.example/treepollen/internal/rig/simlog"
 	"keelstone.example/treepollen/internal/shared/api"
@@ -123,12 +125,14 @@ func eachMinute(allowed int) func() bool {
 
 func TestALogThatAllowsTenRequestsAMinuteServesMostOfThem(t *testing.T) {
 	for name, c := range map[string]struct {
-		newLimit func() func() bool
-		auditors int
+		newLimit   func() func() bool
+		auditors   int
+		retryAfter string
 	}{
-		"evenly":       {func() func() bool { return rate.NewLimiter(10.0/60, 1).Allow }, 1},
-		"in bursts":    {func() func() bool { return rate.NewLimiter(10.0/60, 10).Allow }, 2},
-		"by the clock": {func() func() bool { return eachMinute(10) }, 2},
+		"evenly":                 {func() func() bool { return rate.NewLimiter(10.0/60, 1).Allow }, 1, ""},
+		"in bursts":              {func() func() bool { return rate.NewLimiter(10.0/60, 10).Allow }, 2, ""},
+		"by the clock":           {func() func() bool { return eachMinute(10) }, 2, ""},
+		"with too short a pause": {func() func() bool { return rate.NewLimiter(10.0/60, 10).Allow }, 2, "1"},
 	} {
 		for _, growth := range []float64{0, 1} {
 			t.Run(fmt.Sprint(name, "/", growth), func(t *testing.T) {
@@ -136,7 +140,7 @@ func TestALogThatAllowsTenRequestsAMinuteServesMostOfThem(t *testing.T) {
 					var served, refused atomic.Int64
 					log, allows := simlog.New(simlog.Config{Origin: "example.com/log", Size: 5000, Rate: growth}), c.newLimit()
 					w := newWorld(t, 3, c.auditors, directory.Timing{}, sim.Log{Log: log, HeadsPerHour: 3600})
-					w.behind(refusing(http.StatusTooManyRequests, "", func(*http.Request) bool {
+					w.behind(refusing(http.StatusTooManyRequests, c.retryAfter, func(*http.Request) bool {
 						if allows() {
 							served.Add(1)
 							return false
@@ -150,8 +154,16 @@ func TestALogThatAllowsTenRequestsAMinuteServesMostOfThem(t *testing.T) {
 					before := log.Size()
 					time.Sleep(6 * time.Minute)
 					t.Logf("%d served, %d refused", served.Load(), refused.Load())
+					var symptom error
 					if refused.Load() >= served.Load() || served.Load() < 20 {
-						t.Error("want most requests served, and a third of the log's rate")
+						symptom = errors.New("want most requests served, and a third of the log's rate")
+					}
+					if c.retryAfter != "" {
+						knownbug.Expect(t, "K981", symptom)
+						return
+					}
+					if symptom != nil {
+						t.Error(symptom)
 					}
 					w.everyAuditor(0, "follows the log", func(name string) bool { return w.logStatus(name).Size >= before })
 				})

@@ -64,6 +64,7 @@ func TestATileThatIsAlwaysRefusedHoldsUpNoOther(t *testing.T) {
 	}{
 		{429, "Mon, 01 Jan 1990 00:00:00 GMT", 2 * time.Second},
 		{429, "", 2 * time.Second},
+		{429, "0", 2 * time.Second},
 		{503, "", 2 * time.Second},
 		{429, "1", 20 * time.Second}, // The first such pause may be meant for all.
 	} {

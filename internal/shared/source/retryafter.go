@@ -45,7 +45,7 @@ func asksForPause(status int, header http.Header) (time.Duration, bool) {
 	return pause, stated || status == http.StatusTooManyRequests
 }
 
-// retryAfter parses a Retry-After header: seconds, a date, or a Unix time. A date that has passed states nothing.
+// retryAfter parses a Retry-After header: seconds, a date, or a Unix time. Zero, or a date that has passed, states nothing.
 func retryAfter(header string, now time.Time) (time.Duration, bool) {
 	header = strings.TrimSpace(header)
 	first, _, _ := strings.Cut(header, ",") // a proxy may have joined two headers
@@ -55,7 +55,7 @@ func retryAfter(header string, now time.Time) (time.Duration, bool) {
 			return 0, false
 		}
 		seconds = date.Sub(now).Seconds()
-	} else if err != nil || !(seconds >= 0) {
+	} else if err != nil || !(seconds > 0) {
 		return 0, false
 	} else if dayAgo := float64(now.Add(-24 * time.Hour).Unix()); seconds > dayAgo {
 		seconds -= float64(now.Unix())
