@@ -9,6 +9,7 @@ Stricter checks found those with R, and following leads or testing fixes those w
 
 | Id | What happens | State | Test | Journal |
 |---|---|---|---|---|
+| K982 | The almanac's index has no share of a relay's memory, so a mature relay whose connections are full spends half its core on the collector | open; no fix tried | none: it shows only on real, full cores, with 4 GiB of pages | [K982](bugs/k982-almanac-has-no-share-of-memory.md) |
 | K981 | A log that allows ten requests a minute and says `Retry-After: 1` refuses about ten for each answer | open: one fix was tried | expected to fail: `TestALogThatAllowsTenRequestsAMinuteServesMostOfThem`, with too short a pause (sim) | [under load](logs-under-load.md#open) |
 | K951 | A site that cannot call out, and has an auditor but no crowd, keeps its forks until it can | open; no fix tried | expected to fail: `TestAForkGetsOutOfASiteThatHasAnAuditor` (sim) | [K951](bugs/k951-a-site-with-an-auditor.md) |
 | K942 | A retired log has no pollen once it is listed again, if its auditors left while it was unlisted | open; no fix tried | expected to fail: `TestThePollenOfARetiredLogOutlivesAuditorsThatLeaveWhileItIsUnlisted` (sim) | [K942](bugs/k942-pollen-of-a-relisted-log.md) |
@@ -56,7 +57,7 @@ Stricter checks found those with R, and following leads or testing fixes those w
 | K216 | A client whose relays are all in a lost zone gets no acknowledgement. If all that answer have an old directory, a head under a new key is refused | open | expected to fail, for a part: `TestAHeadUnderANewKeyOpensThoughAllRelaysHaveAnOldDirectory` (client) | [threat-model](../docs/threat-model.md#limits-of-exposure) |
 | K215 | The median acknowledgement takes 114 ms, against about 16 at d59e502, and a core takes 5,400 new heads a second against 8,200 | open | none: a figure of speed | [performance](../docs/performance.md) |
 | K214 | The goals for cost are missed: a cold hand-in takes over 3 ms for 1.5, and a mature one about twice its 0.3 ms | open | none: a figure of speed | [performance](../docs/performance.md) |
-| K213 | The goals at full size are missed: single forks take up to 5.9 s for 5, and at 110,000 hand-ins a second 91.6% were acknowledged in 2 s for 99.9% | open | none: a figure of speed | [where the time goes](where-the-time-goes.md) |
+| K213 | Goals at full size are missed: the peak costs 0.58 ms a hand-in for 0.3, its tenth relay takes no new heads, and with a zone lost 95.5% are acknowledged in 2 s | open | none: a figure of speed | [where the time goes](where-the-time-goes.md) |
 | K212 | A quorum of auditors that cosigns a hidden branch makes a client let go of its forked head | open | expected to fail: `TestAQuorumThatCosignsAHiddenBranchCannotTakeAVictimsHead` (client) | [k212](bugs/k212-quorum-on-a-hidden-branch.md) |
 | K211 | Public ports have no defence against floods from many addresses. Lying holders can turn their almanac pages off | open | expected to fail, for the first: `TestIdleConnectionsFromManyAddressesCloseNoSlowClientsUpload` (intake) | [threat-model](../docs/threat-model.md#limits-of-operation) |
 | K210 | Behind an outgoing proxy, the guard on a log's redirects does not stop DNS rebinding. `logs import` asks whatever addresses a list has | open | expected to fail, for the first: `TestARedirectsNameThatChangesItsAddressLeadsNoProxyInside` (source) | [threat-model](../docs/threat-model.md#limits-of-operation) |

@@ -59,7 +59,7 @@ A prober has one try, since its own probe fills that cache. So they stay, as a s
 
 **At full size, most relays still waited.** In a minute at 110,000 hand-ins a second, only a fifth of the relays' 10 s intervals had no wait, a quarter had some, and the rest waited throughout.
 The same 8 of 60 machines never waited in two builds. On four of the others, with over 14 GB available, the kernel counted about two million pages that had been reclaimed and read again, and none taken for lack of memory.
-So something on those machines takes idle cache away. What does that is not known. Scrubbing and fragmented memory were both wrong guesses.
+So something on those machines takes idle cache away. Their kernels run DAMON with a scheme that pages out idle memory, which is very likely it. That is the machines' own setting, and was left on. Scrubbing and fragmented memory were both wrong guesses.
 The wait and its timer were 2 to 3% of a relay's profile, beside the wake-ups. But large relays that waited spent 320 µs on a hand-in, and the busiest, which did not, 171. How much of that is the wait is not measured.
 
 | Not built, since neither could be tried at that size | Its price |

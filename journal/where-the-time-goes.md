@@ -645,7 +645,7 @@ The rig kept up in all but the last row, in which one driver's host took 70% of 
    No profile has a large item. At the busiest relay, look-ups in pages are a third, the answer and the question of copies a fifth, and sockets a sixth. The second build took that relay from 245 to 171 µs a hand-in, while its host also took less, and left the sum as it was.
 3. **A slow fork is one that a liar swallowed.** In the rise liars swallowed 19 of 278, and each loss cost about 0.9 s. No other fork took over 2 s to reach an auditor. A trip now takes 0.6 s and not 0.94, so a relay usually repeats after about one second and not two. That very likely was the 3 to 5 s of the last table.
 4. **Most relays still wait 4 ms for each look-up.** They may skip that only while the system has all pages in its cache. On the same 8 of 60 machines it did, in both builds. On the others it went within a minute, with gigabytes free, and each run read about the whole almanac again.
-   I first blamed the scrub, which the second build had already changed. What takes the cache is not known.
+   I first blamed the scrub, which the second build had already changed. The likely cause is [the machines' own reclaim of idle memory](page-look-up.md).
 5. **The busiest relay's own clients probably waited for the collector.** At 110,000 its hand-ins took 9 ms on average, of which look-ups were 0.7. A dump of its goroutines at 300,000 had 584 stopped at a request's first allocations. In the second build, which allocates less, they took 0.1 ms.
 6. **The checker is in the cost.** One of its look-ups makes about 79 calls among 80 auditors, not the 8 of a small network. In `mature` those are a third of all frames, and its polls are a sixth of an auditor's CPU.
 
@@ -788,3 +788,120 @@ Heads that ended at the door: 99.3%
 ## Ten minutes at the peak
 
 The questions for the same machines: does the peak hold for ten minutes, in which pages are bound and merged and memory can grow? And what do clients see when the busiest relay, two auditors and then a zone die at the peak?
+
+The product is 0986c07e, on a new set of such machines. One driver was left idle, since its host took 47% of its time. Hosts took 11 to 12% of the median machine, and over half of the worst. Each row is one run.
+
+| Mature | In 2 s | Forks: half, last | CPU for a hand-in | The checker |
+|---|---|---|---|---|
+| `mature`: 11,000 a second, on one-core relays | all, in 1 s | 1.53, 2.64 s | **2.95 ms** (goal 1) | passes |
+| `peak`: 110,000 for ten minutes | 99.98%; worst minute 99.93% | 1.26, 2.76 s | **0.58 ms** (goal 0.3) | The five promises hold. **It fails relay-10's roll calls.** |
+| `peak-faults`: the same, until the faults | 99.9% | last 3.4 s | 0.59 ms | |
+| with the busiest relay and two auditors dead, for 50 s | 99.96% | last 3.6 s | 0.69 ms | |
+| and a zone lost, for 70 s | **95.5%**; 3.9% got no acknowledgement | last 4.8 s, and **one of 13.3 s** just before the loss | 0.60 ms | The promises hold. Two relays fail roll calls. |
+
+In both peaks a driver was at times up to 1.9 s late. None shed a client.
+
+1. **The peak holds its two goals of time.** Of 66 million hand-ins, all were acknowledged. The three slowest forks had each been swallowed by a liar.
+2. **The last ones are the busiest relays that have one core.** The scenario gives nine relays eight cores, where the target allows ten. The tenth is also a target of the liars' floods. It served 400 to 1,100 hand-ins a second of the 1,700 that it was offered, and took no new head for minutes.
+   Nearly half of its CPU was the collector's, which [is a bug of its own](bugs/k982-almanac-has-no-share-of-memory.md). Its clients went to their next relay, and were in time.
+3. **What stands between 0.58 and 0.3 ms** is as above: about 26 cores that do not depend on the load, and 0.3 ms for each hand-in on these machines. `mature` cost more than the last time, on hosts that took more, and with exits that carry more replays.
+4. **A lost zone does not turn the network cold.** 99.7% of heads still ended at the door, and nothing acknowledged was lost. The late hand-ins are spread over all relays, and do not shrink with time.
+   That fits clients whose every relay is dead (K216), but the record does not show it. The slow fork came in the second before the zone died, and so probably waited for its relay's lease of 12 s.
+
+### The peak
+
+```
+                        half    90%   last           limit
+  exposure of a fork   1.26s  1.86s  2.76s  523ms to 556ms
+     acknowledgement  87.6ms  171ms  10.1s           163ms
+The slowest 1% of acknowledgements took over 1.02s. 0 of 66004709 hand-ins got none.
+The limits: half a round of 65.7ms, or all of it, and 6 round trips of 81.7ms; 2 round trips.
+
+  from a fork's hand-in until  forks   half    90%   last
+           its relay answered    199  256ms  351ms  1.74s
+    held by the first auditor    199  827ms  1.37s  2.36s
+              by half of them    199  935ms   1.5s  2.45s
+                       by 90%    199     1s  1.58s  2.54s
+                  by the last    199  1.08s  1.81s  2.74s
+  proven by the first auditor    149  794ms   1.3s  2.37s
+              by half of them    149  1.02s  1.46s  2.55s
+                       by 90%    149   1.1s  1.54s  2.69s
+                  by the last    149  1.23s  1.84s  2.76s
+
+  offers that liars swallowed  forks  held by the first auditor: half    90%   last
+                            0    183                            810ms  1.14s  2.06s
+                            1     15                            1.93s  2.33s  2.36s
+                            2      1                             1.7s   1.7s   1.7s
+
+        phase  a second    mean  typical     90%  slowest 1%  nodes' means: half     90%    last          at
+      hand_in    107397  12.2ms    4.3ms  12.7ms       195ms               4.9ms  8.22ms   510ms    relay-10
+      look_up    106940  10.5ms   4.26ms  11.8ms       150ms              4.55ms  7.71ms   415ms    relay-10
+   check_wait      1036   230ms   2.03ms   328ms       2.38s              28.7µs   113µs   1.75s    relay-10
+        check      1036   350µs    264µs   513µs      2.53ms               151µs   328µs  6.27ms   relay-394
+      custody       104   197ms    167ms   382ms       841ms              97.6ms   140ms   848ms    relay-10
+       copies        67   472ms    256ms   1.31s        2.2s               120ms   294ms   1.07s    relay-21
+        offer       616   322ms    306ms   475ms       693ms               304ms   362ms   2.33s    relay-43
+        round       973   314ms    297ms   475ms       690ms               297ms   339ms   1.38s    relay-10
+         trip       597   632ms    605ms   895ms       1.68s               669ms   808ms   1.42s    relay-10
+   hop_source       213  44.6ms    356µs   191ms       491ms               123ms   186ms   303ms    relay-37
+  hop_carrier       750   403ms   54.6ms   424ms       10.1s              45.1ms  57.3ms   1.56s     relay-2
+     hop_exit      1496   183ms     62ms   171ms       2.91s              62.5ms  90.2ms   694ms    relay-10
+    hop_entry      2382  13.2ms   12.4ms  17.6ms      66.1ms              12.8ms  14.2ms  19.3ms  auditor-64
+     hop_home      2381   187ms    163ms   358ms       487ms               149ms   288ms   298ms   auditor-5
+          log      2204  11.5ms   5.47ms  22.6ms      94.1ms               7.3ms  21.7ms  46.4ms   auditor-8
+        store       779  90.3ms   87.3ms   114ms       150ms              89.4ms  97.1ms   102ms  auditor-42
+     evidence       162   748ms    704ms   984ms       5.12s               749ms   835ms    1.4s    relay-10
+         send     49841  56.4µs   17.6µs  50.4µs       504µs              49.7µs  97.5µs   452µs    relay-33
+         sync      4291  2.26ms    654µs  4.31ms      27.3ms               1.8ms  4.56ms    29ms    relay-43
+Heads that ended at the door: 99.8%
+
+  % of their cores' time  nodes  computing  kernel  run queue  idle  in writes to peers  in syncs
+    relays up to the 90%    342        6.1     2.8       16.4  74.7                 0.4       1.7
+              the others     38       14.8     7.6       16.0  61.7                 0.3       1.0
+                 relay-1      1       30.1    13.1       33.9  22.9                 0.1       0.4
+  auditors up to the 90%     72        8.5     3.9        5.7  82.0                 1.1       3.3
+              the others      8       11.8     6.9       14.7  66.6                 2.5       7.7
+              auditor-46      1       15.1     7.2        9.4  68.2                 3.5       3.1
+  (The run queue adds up a node's threads. The last two columns overlap the others.)
+A hand-in at its relay takes 12.2ms: look_up 86%, check_wait 18%, check 0%, custody 2%, copies 2%, the rest 0%
+A head until its first offer takes 322ms: round 98%, the backlog and the beat 2%
+From there to its receipt takes 632ms: hop_source 7%, hop_carrier 64%, hop_exit 29%, hop_entry 2%, hop_home 30%, the wires, repeats and the way back 0%
+
+              104 machines  half  90%  last      at
+               not idle, %    47   66    83  host12
+  stolen by their hosts, %    12   27    56  host12
+  µs for a signature check    65   76    96  host66
+
+  until  offered/s  in 1 s %  in 2 s %  worst fork  requests/s  at the door  offers/s  receipts/s  backlog  spare  round   trip  frames/s
+   1m0s     110026     99.59    100.00       1.86s      106250        99.8%       233         612      453     11  317ms  669ms     44925
+   2m0s     110005     99.29    100.00       1.61s      106979        99.7%       240         641      450      3  370ms  660ms     48817
+   3m0s     110003     99.48    100.00       2.58s      106340        99.7%       205         597      392      4  291ms  625ms     49784
+   4m0s     110040     98.95     99.99       1.99s      107377        99.8%       189         582      434      0  295ms  625ms     45886
+   5m0s     109987     98.58     99.98       1.48s      107858        99.8%       215         595      492      5  357ms  641ms     49994
+   6m0s     110098     98.78     99.99       1.51s      107797        99.8%       190         563      334      2  303ms  624ms     49052
+   7m0s     110067     98.74     99.99        2.3s      108001        99.8%       186         581      493      2  295ms  593ms     49801
+   8m0s     109991     98.49     99.98       2.44s      107968        99.8%       187         577      435      0  314ms  613ms     49033
+   9m0s     110077     98.75     99.94       2.03s      107496        99.8%       192         540      337      8  333ms  612ms     47586
+  10m0s     110019     98.65     99.99       1.29s      107822        99.8%       186         579      395      0  305ms  616ms     48044
+```
+
+### With faults
+
+```
+  until  offered/s  in 1 s %  in 2 s %  worst fork  requests/s  at the door  offers/s  receipts/s  backlog  spare  round   trip  frames/s
+    10s     110012     97.73     99.76       3.26s      105692        99.7%       321         588      510      0  335ms  764ms     58614
+    20s     110224     99.41    100.00       2.48s      107125        99.8%       258         578      398      4  358ms  718ms     54002
+    30s     109881     99.56    100.00       3.44s       89378        99.8%       196         483      408      0  424ms  759ms     53500
+    40s     109950     99.30    100.00       2.98s      106202        99.8%       299         572      357      0  356ms  716ms     66158
+    50s     110105     98.63     99.98       3.62s      107021        99.7%       207         526      356      0  359ms  726ms     67038
+   1m0s     109942     98.32     99.97       2.75s      108924        99.8%       239         486      390      1  356ms  732ms     67755
+  1m10s     110067     98.51     99.98       1.63s      108689        99.8%       163         431      403      1  350ms  705ms     67163
+  1m20s     109995     98.37     99.89       13.3s       72762        99.8%       175         388      234      1  363ms  707ms     44101
+  1m30s     109998     93.58     95.88       1.94s      106224        99.8%       169         426      406     10  302ms  729ms     47388
+  1m40s     110035     93.32     95.11       4.79s      105340        99.7%       203         432      375      5  396ms  850ms     79356
+  1m50s     109813     93.44     95.01       3.92s      105566        99.7%       302         471     1516      8  712ms  1.17s     55987
+   2m0s     110197     93.82     95.33       2.09s      105259        99.7%       295         533     2519      7   1.1s   1.9s     56055
+  2m10s     109909     94.71     95.49       2.65s      104961        99.7%       330         613     1890      1  673ms  1.51s     52240
+  2m20s     110157     95.17     95.90       1.98s      105574        99.7%       201         612      337      2  451ms  1.49s     46174
+  2m30s     109942     94.96     95.97       2.76s      105326        99.7%       223         547      459      3  372ms  949ms     43251
+```
