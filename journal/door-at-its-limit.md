@@ -30,9 +30,31 @@ Then one core and eight, with one network at a time and 256 hand-ins under way f
 
 The last row is worse, and misses the goal of six. The likely cause is 4db246e5, which resets connections once the kernel's queue of 4,096 is half full. These clients keep 2,048 under way, beside their collects,
 though that is only 40 ms of work. Resets take one lock, and a client that got one rests for 100 ms. One core with 2,500 under way turned 15% away, and 1% with the bound at three quarters (one run each).
-With 2,048 it turned none away. The bound stays, since it keeps forks from being dropped unread, and no surge was run with another. Eight cores were not timed again with fewer under way, which `-in-flight` allows.
+With 2,048 it turned none away. Since 0986c07e the queue must be three quarters full, and slow. Six more runs, in which none was turned away:
+
+| The host kept the VM's cores waiting, in the whole round | 2 s | 2 s | 8 s | 51 s | 99 s | 106 s |
+|---|---|---|---|---|---|---|
+| One core | 7,384 | 6,234 | 7,814 | 6,763 | 7,581 | 8,104 |
+| Eight | 51,350 | 47,854 | 48,952 | 35,675 | 28,070 | 25,166 |
+| Ratio | 7.0 | 7.7 | 6.3 | **5.3** | **3.7** | **3.1** |
+
+So the goal of six holds on a quiet host. In the other three the relay got only 5.1 to 7.0 of its cores. In turn with the last three, 756561c9 served 37,700 to 42,200 on eight.
 
 **The goal of 10,000 with new connections is missed.** A core serves 7,100 beside two other networks and 7,800 alone, and about 6,000 with a p99 under 50 ms.
+
+## Sixty relays
+
+Three runs each on an otherwise idle 32-core VM, with `settle = "10s"`. The first two rows ran in turn. Every hand-in was acknowledged within 2 s, and 99.8% of heads ended at the door in `mature`.
+
+| | CPU for a hand-in, ms | Frames | Worst fork, s | Largest relay, MiB | Bytes written for a hand-in |
+|---|---|---|---|---|---|
+| `cost/mature`, 748c75c5 | 0.67, 0.70, 0.68 | 0.53, 0.52, 0.52 | 1.23, 1.08, 1.25 | 200, 210, 201 | 404, 443, 509 |
+| `cost/mature`, 0986c07e | 0.54, 0.54, 0.52 | 0.54, 0.53, 0.53 | 0.92, 0.94, 0.86 | 173, 182, 165 | **776, 745, 777** |
+| `cost/mature-50k`, 0986c07e | 0.33 in each | | 0.96, 0.95, 0.88 | 578, 496, 511, with eight cores | |
+
+The rig was 0.65 s late in the first run at 50,000. Why more is written is not known.
+The two rates give the parts of the cost: 5.9 cores at 11,000 a second and 16.6 at 50,000 are 2.9 cores at any load, and 0.27 ms for each hand-in. So even with no fixed cost the goal of 0.3 ms is barely met.
+A hand-in costs twice what it does at a relay whose core is full, probably since most relays wake for each, with cold caches.
 
 ## The roofline, and what stands in the way
 
