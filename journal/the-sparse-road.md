@@ -16,7 +16,7 @@ Waves save frames only where results share a link. A node now gathers them only 
 
 It waited 0.7 s for its home's poll. Two cures were tried.
 
-- **Give it up once a poll has fallen short.** Not kept. A log gets one extra poll in an interval, and other heads had mostly used that up.
+- **Give it up once a poll has fallen short.** Not kept. Its code is 98f66cf7. A log gets one extra poll in an interval, and other heads had mostly used that up.
 - **Go by the other auditors' polls.** Kept. Their turns are spread evenly, 25 ms apart among 80, and each publishes what it finds. A head that none has reached waits one turn and 0.25 s. With up to four auditors nothing changes.
 
 An honest head that loses this race is public as unresolved until the next poll. That was already so behind a stale cache.
