@@ -75,14 +75,14 @@ func New(env host.Env) *Relay {
 	r.lodging = newLodging(p, newParking(copies.Unresolved), env.MemoryFor(host.Connections))
 	r.pollen = pollen.New(env, pollen.Public{Common: p.common, Rival: p.rival, Rejoin: p.rejoin, MayBeRival: p.mayBeRival, Largest: p.largest, Forked: p.Forked, Proofs: p.prover.ahead})
 	r.custody = custody.New(env, custody.Hooks{
-		Safe: isSafe, Adopt: r.adopt, Fate: r.fate, Queued: r.queued, HasWayOut: r.hasWayOut, CaughtUp: p.Feed.Ready(),
+		Safe: isSafe, Unsettled: paged{r}.unsettled, Adopt: r.adopt, Fate: r.fate, Queued: r.queued, HasWayOut: r.hasWayOut, CaughtUp: p.Feed.Ready(),
 		Dummy: func() { r.heartbeat.Ask() },
 	})
 	r.lodging.custody = r.custody
 	r.mix = mix.New(env, r.custody.Room(), mix.Hooks{
 		Done:      func(h head.Head) bool { return r.canaries.isSpent(h) || isDone(h, p) },
 		Waits:     func(h head.Head) bool { return courseOf(h, p, unasked).wait },
-		Conflicts: r.Conflicts, Nearing: p.Nearing, Upstream: p.Feed.Upstream, Receipted: r.receipted,
+		Conflicts: r.Conflicts, Nearing: p.Nearing, Upstream: p.Feed.Upstream, Receipted: r.receipted, Almanac: paged{r},
 	})
 	r.folder = fold.New(env, directory.Relay, p.Ledger)
 	r.load = r.mix.Load

@@ -46,6 +46,8 @@ type Hooks struct {
 	// Safe reports whether a head is settled, has a receipt or is covered as a
 	// tag, and so may be freed.
 	Safe func(head.Head) bool
+	// Unsettled, unless nil, leaves out of an estate the heads that pages make safe. It may read the disk.
+	Unsettled func([]head.Head) []head.Head
 	// Adopt makes heads pending here: they were recovered, or inherited from a
 	// dead relay. It may take only some, for each epoch it is given again all
 	// that are still unsafe and older than an epoch. Those that a crowded heir

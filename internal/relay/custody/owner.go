@@ -283,7 +283,11 @@ func (o *owner) adopt(p parcel, contents []byte) bool {
 
 // mix gives the mix the heads that are unsafe, and returns those with the dormant ones.
 func (o *owner) mix(opened cargo, inherited bool) cargo {
-	if opened.heads = slices.DeleteFunc(opened.heads, paced(o.hooks.Safe)); len(opened.heads) > 0 {
+	opened.heads = slices.DeleteFunc(opened.heads, paced(o.hooks.Safe))
+	if inherited && o.hooks.Unsettled != nil {
+		opened.heads = o.hooks.Unsettled(opened.heads)
+	}
+	if len(opened.heads) > 0 {
 		o.hooks.Adopt(slices.Clone(opened.heads), inherited)
 	}
 	return opened

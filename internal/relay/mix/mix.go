@@ -43,6 +43,8 @@ type Hooks struct {
 	Upstream func() (auditors, relays []string)
 	// Waits reports whether a head within its grace should stay for another crowd.
 	Waits func(head.Head) bool
+	// Almanac, if set, lets the road end replays.
+	Almanac runner.Almanac
 	// Receipted is given the verified receipt of an offer made after the entry's crowd.
 	// It is not called for a head that is done without one.
 	Receipted func(Entry, receipt.Receipt)
@@ -86,6 +88,7 @@ func New(env host.Env, room int, hooks Hooks) *Mix {
 	m.upstream.Store(new([]string))
 	m.road = runner.New(env, runner.Options{
 		Memory: memory, Allow: m.allow, Route: m.route, Conflicts: m.conflicts, Backlog: m.next, Waiting: m.waiting, Closed: m.isCutOff,
+		Almanac: hooks.Almanac,
 	})
 	m.backlog.Congested = m.road.Congested
 	Probe.Handle(env.Mux, func(context.Context, string, struct{}) (struct{}, error) { return struct{}{}, nil })

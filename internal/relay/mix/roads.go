@@ -27,7 +27,7 @@ type Roads struct {
 func NewRoads(relays []string, self, maxColumns int, seed [32]byte) *Roads {
 	return &Roads{
 		rand:   rand.New(rand.NewChaCha8(seed)), //nolint:gosec // ChaCha8 is a cryptographic generator.
-		relays: relays, self: self, columns: columnsFor(len(relays), maxColumns),
+		relays: relays, self: self, columns: runner.Columns(len(relays), maxColumns),
 	}
 }
 
@@ -36,11 +36,6 @@ func (r *Roads) Columns() int { return r.columns }
 
 // OneRow reports whether each carrier is its own exit, as in a small network.
 func (r *Roads) OneRow() bool { return r.columns == len(r.relays) }
-
-func columnsFor(relays, maxColumns int) int {
-	rows := (relays + maxColumns - 1) / maxColumns
-	return (relays + rows - 1) / rows
-}
 
 // Carrier draws the first hop of one of this relay's heads, which may be the relay itself.
 // Columns are drawn by their size. For a carrier that is not up, the next of its column stands in.

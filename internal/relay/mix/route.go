@@ -17,7 +17,7 @@ const mostDraws = 24
 func (m *Mix) allow(at runner.Stage, from string) bool {
 	d := m.env.Directory.Get()
 	columnOf := func(name string) int {
-		return slices.IndexFunc(d.Relays(), func(node directory.Node) bool { return node.Name == name }) % columnsFor(len(d.Relays()), MaxColumns)
+		return slices.IndexFunc(d.Relays(), func(node directory.Node) bool { return node.Name == name }) % runner.Columns(len(d.Relays()), MaxColumns)
 	}
 	node, _ := d.Node(from)
 	return node.Role == directory.Relay && at != runner.Home && (at != runner.Exit || columnOf(from) == columnOf(m.env.Self))

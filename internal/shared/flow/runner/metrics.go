@@ -9,7 +9,7 @@ import (
 	"keelstone.example/treepollen/internal/shared/flow"
 )
 
-type metrics struct{ frames, offers, firstOffers prometheus.Counter }
+type metrics struct{ frames, offers, firstOffers, replays prometheus.Counter }
 
 var stays = [stages]*timing.Phase{own: timing.Source, Carrier: timing.Carrier, Exit: timing.Exit, Entry: timing.Entry, Home: timing.Home}
 
@@ -54,5 +54,6 @@ func (r *Runner) registerMetrics() {
 	if r.options.Backlog != nil {
 		r.metrics.offers = counter("treepollen_road_offers_total", "Offers of this relay's own heads, with repeats.")
 		r.metrics.firstOffers = counter("treepollen_road_first_offers_total", "Offers of this relay's own heads, without repeats.")
+		r.metrics.replays = counter("treepollen_road_replays_total", "Heads that this relay has in a page, and has refused to carry beyond their sender's share.")
 	}
 }

@@ -44,6 +44,12 @@ const Beat = time.Second / beatsPerSecond
 // head came from, so wider rows hide more.
 const MaxColumns = 128
 
+// Columns is the length of a row, if so many relays stand in rows of at most maxColumns.
+func Columns(relays, maxColumns int) int {
+	rows := (relays + maxColumns - 1) / maxColumns
+	return (relays + rows - 1) / rows
+}
+
 const (
 	beatsPerSecond = 12
 	// afterStep lets the mix release a step's heads before the beat.
@@ -78,6 +84,8 @@ type Options struct {
 	Waiting func() int
 	// Closed, if set, stops a relay's own offers while it is true. Call Wake when that ends.
 	Closed func() bool
+	// Almanac, at a relay, lets it end replays.
+	Almanac Almanac
 	// Arrived, at an auditor, is told of each head that a relay has brought.
 	Arrived func(h head.Head, urgent bool)
 	// Judge, at an auditor, takes a head that is at its home. Credit follows the time until the
@@ -99,7 +107,10 @@ type Runner struct {
 	mu      sync.Mutex
 	ctx     context.Context // Set by Run.
 	dialing sync.WaitGroup
-	hops    [roads][stages]*flow.Hop[*Offer]
+	// pagedShares bounds each sender's replays.
+	pagedShares map[string]*pagedShare
+	lookingUp   sync.WaitGroup
+	hops        [roads][stages]*flow.Hop[*Offer]
 	// links has the next hops under flow.Up, and the senders under flow.Down.
 	links [2]map[string]*link
 	// failedAt has the next hops that have sent nothing since their last stream ended.
@@ -119,6 +130,7 @@ func New(env host.Env, options Options) *Runner {
 	r := &Runner{
 		env: env, options: options, stirred: clock.NewSignal(), hurried: clock.NewSignal(), arrived: clock.NewSignal(),
 		links: [2]map[string]*link{{}, {}}, failedAt: map[string]time.Time{}, opened: opened{room: options.Memory / 8},
+		pagedShares: map[string]*pagedShare{},
 	}
 	// Half of a road's memory is for the node's own heads, and half is divided among its peers.
 	// Each half serves two: the source and the first hop, or the two stages of a role.
@@ -200,6 +212,7 @@ func (r *Runner) Run(ctx context.Context) {
 		r.beat()
 	}
 	running.Wait()
+	r.lookingUp.Wait()
 	r.dialing.Wait()
 	r.locked(func() {
 		for _, links := range r.links {

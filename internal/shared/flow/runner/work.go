@@ -27,7 +27,9 @@ func (r *Runner) work(ctx context.Context) {
 			if r.options.Cores > 1 {
 				r.arrived.Raise() // There may be more, for another core.
 			}
-			r.serve(job, road, stage)
+			if !r.setAside(ctx, suspect{job, road, stage}) {
+				r.serve(job, road, stage)
+			}
 			pacer.Pace()
 			referred = referred || stage == Entry && r.options.Judge != nil
 		}
