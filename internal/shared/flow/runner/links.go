@@ -274,7 +274,7 @@ func (r *Runner) receive(l *link, f *Frame) error {
 			if err := r.hops[road][stage].Offered(l.name, p.Offers); err != nil {
 				return err
 			}
-			r.traffic.heads += len(p.Offers)
+			r.traffic.noteFrame(len(p.Offers))
 			r.arrived.Raise()
 		}
 	}
