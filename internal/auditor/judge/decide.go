@@ -65,9 +65,8 @@ func (j *Judge) Unresolved(log head.LogID, after feed.Key, limit int) (keys []fe
 func (j *Judge) Grew(log head.LogID, first, last int64) {
 	m, anyOpen, lowestLinked := j.Mirrors.Of(log), false, int64(0)
 	j.with(log, func(d *docket) {
-		close(d.grown)
-		d.grown, anyOpen = make(chan struct{}), d.unresolved > 0
-		lowestLinked = d.lowestLinked
+		d.wakeWaiters()
+		anyOpen, lowestLinked = d.unresolved > 0, d.lowestLinked
 	})
 	if m == nil || !anyOpen {
 		return
@@ -81,7 +80,12 @@ func (j *Judge) Grew(log head.LogID, first, last int64) {
 	}
 }
 
-// Grown is closed when a log's mirror next learns something.
+func (d *docket) wakeWaiters() {
+	close(d.grown)
+	d.grown = make(chan struct{})
+}
+
+// Grown is closed when a log's mirror next learns something, or the log answers a poll.
 func (j *Judge) Grown(log head.LogID) (grown <-chan struct{}) {
 	j.with(log, func(d *docket) { grown = d.grown })
 	return grown

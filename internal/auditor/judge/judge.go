@@ -72,13 +72,14 @@ type docket struct {
 	unresolved    int
 	// lowestLinked, unless zero, is the least size of a head that may be open with a witness call's link.
 	lowestLinked int64
-	// grown is closed, and replaced, when the mirror's tip may have moved.
+	// grown is closed, and replaced, when the mirror's tip may have moved, and after each poll.
 	grown chan struct{}
 	// undated has the main lane's heads of the last hour that nothing dates.
 	undated  []arrival
 	excesses [ledger.Findings]excess
 	// lastPoll is the last head that the log served here, and uncoveredSince when no public head covered that.
 	lastPoll       head.Head
+	polledAt       time.Time
 	uncoveredSince time.Time
 	fromPolls      int
 	// answered is when the log last answered a question.

@@ -25,6 +25,8 @@ func (j *Judge) Polled(h head.Head) {
 			d.fromPolls++
 		}
 		d.lastPoll = h // The same head may now be verified under another edition.
+		d.polledAt = time.Now()
+		d.wakeWaiters()
 		if h.Size() > d.largestPoll.Tree.N {
 			d.largestPoll = vouched{h.Tree(), cosigningMajority(j.env.Directory.Get())}
 		}
@@ -33,6 +35,12 @@ func (j *Judge) Polled(h head.Head) {
 		j.publishPolled(earlier)
 	}
 	j.publishPolled(h)
+}
+
+// FellShort reports whether the log has answered a poll after some time, with a smaller tree than h's.
+func (j *Judge) FellShort(h head.Head, after time.Time) (short bool) {
+	j.with(h.LogID(), func(d *docket) { short = d.polledAt.After(after) && d.lastPoll.Size() < h.Size() })
+	return short
 }
 
 // placedPolls returns the heads of earlier polls that have come onto the branch since, and keeps h if it may yet.

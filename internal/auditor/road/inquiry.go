@@ -167,12 +167,15 @@ func (q *inquiries) ask(ctx context.Context, l *line, i *inquiry) (next *inquiry
 }
 
 func (q *inquiries) awaitPoll(ctx context.Context, l *line, i *inquiry) {
+	began := time.Now()
 	if m := q.judge.Mirrors.Of(i.head.LogID()); m != nil {
 		m.Hurry()
 	}
 	for {
 		grown := q.judge.Grown(i.head.LogID())
-		if s := standingOf(q.judge, i.head); next(s) != awaitPoll {
+		s := standingOf(q.judge, i.head)
+		s.denied = q.judge.FellShort(i.head, began)
+		if next(s) != awaitPoll {
 			q.polled(l, i, s)
 			return
 		}

@@ -24,12 +24,14 @@ type standing struct {
 	public bool
 	// asked is set if the log takes questions, and ahead if the mirror has not reached the head's size.
 	asked, ahead bool
+	// denied is set if a poll since the head came has not reached it either. The next poll is too far off to wait for.
+	denied bool
 }
 
 // next is the whole course of a head at its home.
 func next(s standing) step {
 	switch {
-	case s.verdict != ledger.Unresolved, s.public, !s.asked:
+	case s.verdict != ledger.Unresolved, s.public, !s.asked, s.ahead && s.denied:
 		return conclude
 	case s.ahead:
 		return awaitPoll
