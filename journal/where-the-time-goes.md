@@ -905,3 +905,7 @@ From there to its receipt takes 632ms: hop_source 7%, hop_carrier 64%, hop_exit 
   2m20s     110157     95.17     95.90       1.98s      105574        99.7%       201         612      337      2  451ms  1.49s     46174
   2m30s     109942     94.96     95.97       2.76s      105326        99.7%       223         547      459      3  372ms  949ms     43251
 ```
+
+## Before the road's redesign: a split, a power cut and 1,000 nodes
+
+The questions for 99 four-core machines: where does a cold hand-in's time go now, in real profiles of quiet relays and auditors? Are forks out 10 s after a zone returns, and after all nodes lose their power? And does the median node cost a quarter more among 1,000 nodes than among 480?
