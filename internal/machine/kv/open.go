@@ -193,6 +193,8 @@ func (d *Disk) open(options []Option) (err error) {
 	if err := d.peekAtFormat(*o); err != nil {
 		return err
 	}
+	// The usual scheduler wakes ten times a second, to see whether the limit on compactions has grown. Ours is fixed.
+	o.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
 	if d.db, err = pebble.Open(d.dir, o); err != nil {
 		return errors.Join(err, checkSettings(d.dir))
 	}
