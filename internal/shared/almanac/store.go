@@ -2,6 +2,7 @@ package almanac
 
 import (
 	"bytes"
+	"slices"
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/kv"
@@ -22,6 +23,10 @@ func labelKey(log head.LogID, l *Label) []byte {
 
 // Found gives an auditor that has yet to run the contents of pages that relays already have. It signs them when it starts.
 func Found(store kv.Store, log *head.Log, end head.Tree, labels []Label) {
+	labels = slices.Clone(labels)
+	for i := range labels {
+		labels[i].Serial = 1 // An editor takes a label without one for a change, which every node would store.
+	}
 	save(store, log.ID(), nil, &Contents{Title: Title{Log: log.ID(), End: end, Keys: KeysOf(log)}, Labels: labels})
 }
 
