@@ -31,6 +31,9 @@ func (l *layouts) of(d *directory.Directory) layout {
 		var text []byte
 		for _, n := range slices.Concat(d.Relays(), leaversOf(d)) {
 			text = fmt.Appendf(text, "%q %x %x %q %q %t\n", n.Name, n.Key, n.OldKey, n.Zone, n.Operator, n.Leaving)
+			if d.SiteRelays(n.Name) != nil {
+				text = fmt.Appendln(text, d.Site(n.Name))
+			}
 		}
 		l.under, l.last = d, layout(shortHash(text))
 	}

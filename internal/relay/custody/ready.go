@@ -173,7 +173,7 @@ func (o *owner) copyProblem() string {
 			having = append(having, l.name)
 		}
 	}
-	isLast := len(near) >= len(d.Relays())-1 // It says the same with empty parcels, so as not to show whether a head waits.
+	isLast := len(near) >= len(d.Holding())-1 // It says the same with empty parcels, so as not to show whether a head waits.
 	if len(having)+len(lacking) == 0 && (len(thin) > 0 || isLast) {
 		lacking = namesOf(Custodians(d, o.env.Self))
 	}

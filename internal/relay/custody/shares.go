@@ -126,10 +126,9 @@ func (p *pursuit) gatherKeys(ctx context.Context, estate map[Name]item) {
 
 // likelyHolders parts the other relays. Those that are leaving may have been anybody's key holders.
 func (p *pursuit) likelyHolders(d *directory.Directory) (likely []string, others []directory.Node) {
-	ring := d.After(p.account.name, directory.Relay)
-	near := firstOf(ring, sizesOf(d).Holders*3/2)
-	likely = namesOf(slices.Concat(near, leaversOf(d)))
-	return slices.DeleteFunc(likely, func(name string) bool { return name == p.account.name }), ring[len(near):]
+	likely = namesOf(slices.Concat(firstOf(d.After(p.account.name, directory.Relay), sizesOf(d).Holders*3/2), leaversOf(d)))
+	others = slices.DeleteFunc(slices.Clone(d.Others(p.account.name, directory.Relay)), func(n directory.Node) bool { return slices.Contains(likely, n.Name) })
+	return slices.DeleteFunc(likely, func(name string) bool { return name == p.account.name }), others
 }
 
 // holdersToAsk lists the likely holders, and searches the rest of the ring: shares walk past

@@ -8,7 +8,7 @@ type Sizes = directory.CustodySizes
 // SizesFor gives the sizes for a number of relays.
 func SizesFor(relays int) Sizes { return directory.CustodyFor(relays) }
 
-func sizesOf(d *directory.Directory) Sizes { return SizesFor(len(d.Relays())) }
+func sizesOf(d *directory.Directory) Sizes { return SizesFor(len(d.Holding())) }
 
 // Custodians lists the relays that keep an owner's parcels while all are up. They are also its heirs.
 func Custodians(d *directory.Directory, owner string) []directory.Node {

@@ -302,8 +302,7 @@ func (s Share) addsTo(held Share) bool {
 
 // before lists the owners that have this relay in their first places.
 func (v *vault) before(places int) []directory.Node {
-	ring := v.env.Directory.Get().After(v.env.Self, directory.Relay)
-	return ring[max(0, len(ring)-places):]
+	return v.env.Directory.Get().Before(v.env.Self, places)
 }
 
 // hasRoom gives each regular owner a full share. Those from further round the

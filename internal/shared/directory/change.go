@@ -26,14 +26,14 @@ func CheckStep(old, next *Directory) error {
 	}
 	gone := removed(old, next)
 	// New relays can displace those that make up the copies, and then only an auditor can bring them over.
-	added := len(next.Relays()) - len(old.Relays()) + len(gone.among(namesOf(old.Relays())))
+	added := len(next.Holding()) - len(old.Holding()) + len(gone.among(namesOf(old.Holding())))
 	if len(old.Auditors()) <= maxRemoved && added > maxRemoved && len(gone.among(namesOf(old.Auditors()))) > 0 {
 		return fmt.Errorf("with under three auditors, adding %d relays while an auditor is removed or replaced could lose acknowledged heads: add them first", added)
 	}
 	// A leaving relay does not hand on the hashes that it keeps in place of an auditor.
 	offRing := maps.Clone(gone)
 	for _, node := range next.spec.Nodes {
-		offRing[node.Name] = gone[node.Name] || node.Leaving
+		offRing[node.Name] = gone[node.Name] || node.Leaving || next.passedBy(node.Name) != ""
 	}
 	if l, lost := old.lostHashes(offRing); lost && len(old.Auditors()) <= maxRemoved {
 		return fmt.Errorf("without %v: take fewer of them at a time", l)
@@ -113,7 +113,7 @@ func CheckFirstStep(source []byte, next *Directory) error {
 			old.Nodes = handed.placedNodes()
 		}
 	}
-	return CheckStep(&Directory{spec: old, rings: map[Role]ring{Relay: newRing(old, Relay), Auditor: newRing(old, Auditor)}}, next)
+	return CheckStep(arrange(old), next)
 }
 
 // placedNodes is the nodes of the edition whose placement a source has. Of one that has lost its entry, only the name and the role are left.

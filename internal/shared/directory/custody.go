@@ -44,7 +44,7 @@ func (s CustodySizes) LyingCustodians() int { return min(s.Copies-2, s.LyingHold
 
 // UsesEscrow reports whether any second relay can open a copy of a parcel.
 func (d *Directory) UsesEscrow() bool {
-	return len(d.Relays()) >= fewestWithEscrow && len(d.Relays()) <= mostWithEscrow
+	return len(d.Holding()) >= fewestWithEscrow && len(d.Holding()) <= mostWithEscrow
 }
 
 // CustodyHolders names the relays that get an owner's parcels, and the shares of its keys, while all are up.

@@ -84,6 +84,10 @@ type Directory struct {
 	rings    map[Role]ring
 	quicken  func(*head.Logs) *head.Logs
 
+	sites                      sites
+	stayingSites, leavingSites int
+	holding                    ring
+
 	quorumIsDefault bool
 }
 
@@ -95,15 +99,9 @@ func build(spec Spec, signed []byte) (*Directory, error) {
 	if spec.Placement.isZero() {
 		spec.Placement = placedByName(spec.Salt, spec.Nodes)
 	}
-	d := &Directory{
-		spec:   spec,
-		signed: signed,
-		short:  signed,
-		logs:   logs,
-		known:  logs,
-		byName: make(map[string]int, len(spec.Nodes)),
-		rings:  map[Role]ring{Relay: newRing(spec, Relay), Auditor: newRing(spec, Auditor)},
-	}
+	d := arrange(spec)
+	d.signed, d.short, d.logs, d.known = signed, signed, logs, logs
+	d.byName = make(map[string]int, len(spec.Nodes))
 	d.carried = sync.OnceValue(d.withCanaries)
 	if len(spec.Former) > 0 {
 		if known, err := spec.logsWith(spec.Former); err == nil { // A later release may name keys that this one cannot read.
@@ -116,6 +114,16 @@ func build(spec Spec, signed []byte) (*Directory, error) {
 		}
 	}
 	return d, d.checkPlacement()
+}
+
+// arrange works out the rings and sites of a spec that has its placement.
+func arrange(spec Spec) *Directory {
+	d := &Directory{spec: spec, rings: map[Role]ring{}, sites: spec.sites(), holding: newRing(spec.Placement, spec.holding(Relay))}
+	for _, role := range []Role{Relay, Auditor} {
+		d.rings[role] = newRing(spec.Placement, spec.withRole(role))
+	}
+	d.countSites()
+	return d
 }
 
 // WithVerifier is WithQuickLogs for logs that check Ed25519 signatures through v.
@@ -195,20 +203,19 @@ func (d *Directory) Auditors() []Node { return d.rings[Auditor].all() }
 // Authors lists the auditors whose signatures count, also those that are leaving. Do not modify the result.
 func (d *Directory) Authors() []Node { return d.authors }
 
-// After lists the other nodes of a role in ring order, starting from name's
-// place. A removed node keeps its place, and every other name has one too.
-// Do not modify the result.
-func (d *Directory) After(name string, role Role) []Node {
+// Others lists all other nodes of a role in ring order, starting from name's place.
+// Copies go by [Directory.After]. Do not modify the result.
+func (d *Directory) Others(name string, role Role) []Node {
 	return d.rings[role].after(d.spec.Placement.seatOf(name))
 }
 
-// Sizing holds the numbers that follow from how many relays there are.
+// Sizing holds the numbers that follow from how many sites there are.
 type Sizing struct {
 	F int // neighbours that may lie
 }
 
 // Sizing gives the numbers for this network.
-func (d *Directory) Sizing() Sizing { return sizingFor(len(d.Relays())) }
+func (d *Directory) Sizing() Sizing { return sizingFor(len(d.Holding())) }
 
 func sizingFor(relays int) Sizing {
 	switch {

@@ -72,7 +72,7 @@ func (d *Directory) lostHashes(gone nameSet) (loss, bool) {
 	if len(d.Auditors()) > maxRemoved {
 		return d.lostShard(Auditor, gone)
 	}
-	with := gone.among(namesOf(slices.Concat(d.Auditors(), firstOf(d.Relays(), spareRelays))))
+	with := gone.among(namesOf(slices.Concat(d.Auditors(), firstOf(d.Holding(), spareRelays))))
 	return loss{"the copies that relays keep while there are under three auditors", with}, len(with) > maxRemoved
 }
 
@@ -96,7 +96,7 @@ func (d *Directory) Losses() (lines []string) {
 			lines = append(lines, fmt.Sprintf("%s: %s", what, strings.Join(harms, "; ")))
 		}
 	}
-	tell("any one relay", firstOf(d.Relays(), 1))
+	tell("any one relay", firstOf(d.Holding(), 1))
 	tell("any one auditor", firstOf(d.Auditors(), 1))
 	groups := map[string][]Node{}
 	for _, node := range slices.Concat(d.Relays(), d.Auditors()) {

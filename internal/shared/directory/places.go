@@ -81,13 +81,21 @@ func (s Spec) placed(lot placement.Lot) Placement {
 		}
 		ring, places := placement.Seat(members, last.places, lot)
 		maps.Copy(next.places, places)
+		holding := namesOf(s.holding(role))
+		for _, member := range ring {
+			if slices.Contains(holding, member.Name) {
+				deal.Ring = append(deal.Ring, member)
+			} else {
+				deal.Leaving = append(deal.Leaving, member.Name)
+			}
+		}
 		for _, node := range s.Nodes {
 			if node.Leaving && node.Role == role {
 				next.places[node.Name], deal.Leaving = last.seatOf(node.Name).place, append(deal.Leaving, node.Name)
 			}
 		}
-		deal.Ring, deal.Last, deal.Seated = ring, last.shards[role], last.places
-		deal.Lot, deal.Serial, deal.Copies = lot+placement.Lot(role), s.Serial, s.copies(role)
+		deal.Last, deal.Seated = last.shards[role], last.places
+		deal.Lot, deal.Serial, deal.Copies = lot+placement.Lot(role), s.Serial, copies(role, len(holding))
 		next.shards[role] = deal.Table()
 	}
 	for _, name := range slices.Sorted(maps.Keys(last.places)) {

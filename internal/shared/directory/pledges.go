@@ -11,13 +11,13 @@ const (
 // NearestHolders names the nodes that keep an auditor's pledge where zones and operators play no part.
 // Pledges from stores of format 4 and earlier are with them in any case.
 func (d *Directory) NearestHolders(auditor string) []string {
-	return append(namesOf(firstOf(d.After(auditor, Auditor), pledgeAuditors)), namesOf(firstOf(d.After(auditor, Relay), pledgeRelays))...)
+	return append(namesOf(firstOf(d.Others(auditor, Auditor), pledgeAuditors)), namesOf(firstOf(d.Others(auditor, Relay), pledgeRelays))...)
 }
 
 // PledgeHolders names the nodes that keep an auditor's pledge. Where it can, it leaves a quorum outside each zone and operator.
 func (d *Directory) PledgeHolders(auditor string) []string {
 	// It looks only twice as far, or a relay that names a rare zone would hold every pledge.
-	auditors, relays := firstOf(d.After(auditor, Auditor), 2*pledgeAuditors), firstOf(d.After(auditor, Relay), 2*pledgeRelays)
+	auditors, relays := firstOf(d.Others(auditor, Auditor), 2*pledgeAuditors), firstOf(d.Others(auditor, Relay), 2*pledgeRelays)
 	a, r := min(len(auditors), pledgeAuditors), min(len(relays), pledgeRelays)
 	candidates := slices.Concat(auditors[:a], relays[:r], auditors[a:], relays[r:])
 	for _, kinds := range [][]groupKind{{zoneOf, operatorOf}, {zoneOf}, {operatorOf}} {

@@ -51,14 +51,14 @@ type CustodyQuorum struct {
 // CustodyQuorums gives the quorums for an owner's parcels and keys. A key's leaves a margin for a third of the
 // liars. One for all would leave the owner's zone no share, and give each of two other zones enough to open the key.
 func (d *Directory) CustodyQuorums(owner string) (parcel, key CustodyQuorum) {
-	s, kin := CustodyFor(len(d.Relays())), kinOf(d, owner)
+	s, kin := CustodyFor(len(d.Holding())), kinOf(d, owner)
 	useful := s.Threshold
 	if d.UsesEscrow() { // Any other relay finds its share in the lock.
 		useful = 1
 	}
 	// A small network counts the owner's disk as the third copy. A leaver's is about to go, so one more relay takes its place.
 	more := 0
-	if len(d.Relays()) <= mostWithEscrow && d.IsLeaving(owner) {
+	if len(d.Holding()) <= mostWithEscrow && d.IsLeaving(owner) {
 		more = 1
 	}
 	return CustodyQuorum{s.Copies + more, 1, s.Custodians + more, s.LyingCustodians() + 1, kin},

@@ -25,12 +25,11 @@ type ring struct {
 	twice []Node
 }
 
-func newRing(spec Spec, role Role) ring {
-	nodes := spec.withRole(role)
-	slices.SortFunc(nodes, func(a, b Node) int { return spec.Placement.places.Compare(a.Name, b.Name) })
+func newRing(p Placement, nodes []Node) ring {
+	slices.SortFunc(nodes, func(a, b Node) int { return p.places.Compare(a.Name, b.Name) })
 	r := ring{twice: slices.Concat(nodes, nodes)}
 	for _, node := range nodes {
-		r.seats = append(r.seats, spec.Placement.seatOf(node.Name))
+		r.seats = append(r.seats, p.seatOf(node.Name))
 	}
 	return r
 }

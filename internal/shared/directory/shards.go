@@ -27,12 +27,12 @@ type holderSet struct {
 // IsWhole is false for a short form. A running relay or auditor always has a whole edition.
 func (d *Directory) IsWhole() bool { return d.spec.Placement.IsWhole() }
 
-// copies is how many nodes of a role hold a shard, if there are so many.
-func (s Spec) copies(role Role) int {
+// copies is how many of so many nodes of a role should hold a shard.
+func copies(role Role, nodes int) int {
 	if role == Auditor {
 		return maxRemoved + 1
 	}
-	return maxRemoved + 1 + sizingFor(s.count(Relay)).F
+	return maxRemoved + 1 + sizingFor(nodes).F
 }
 
 // Shards says which nodes of a role hold each shard. It is nil only for a short form. Do not modify the result.

@@ -6,7 +6,7 @@ import "slices"
 // in order from its place, and then those that are leaving. Every previous holder is among them.
 func (d *Directory) Sources(name string, role Role) []string {
 	leavers := slices.DeleteFunc(d.Leavers(role), func(leaver string) bool { return leaver == name })
-	return append(namesOf(d.After(name, role)), leavers...)
+	return append(namesOf(d.Others(name, role)), leavers...)
 }
 
 // Everyone names all auditors and then all relays, also those that are leaving.
@@ -43,5 +43,5 @@ func (d *Directory) Predecessors(role Role) []string {
 
 // LeavingLiars is how many more relays than [Sizing.F] may lie while the leavers are still heard.
 func (d *Directory) LeavingLiars() int {
-	return sizingFor(len(d.Relays())+len(d.Leavers(Relay))).F - d.Sizing().F
+	return sizingFor(len(d.Holding())+d.leavingSites).F - d.Sizing().F
 }

@@ -13,11 +13,11 @@ func placedByName(salt string, nodes []Node) Placement {
 	for _, node := range nodes {
 		p.places[node.Name] = p.seatOf(node.Name).place
 	}
-	spec := Spec{Nodes: nodes, Placement: p}
-	auditors, relays := newRing(spec, Auditor).all(), newRing(spec, Relay).all()
-	p.shards = map[Role]*placement.Table{Auditor: byArcs(auditors, spec.copies(Auditor)), Relay: byArcs(relays, spec.copies(Relay))}
-	if len(auditors) < spec.copies(Auditor) { // The first relays made up for the missing auditors.
-		for _, spare := range relays[:min(len(relays), spec.copies(Relay)-len(auditors))] {
+	spec := Spec{Nodes: nodes}
+	auditors, relays := newRing(p, spec.withRole(Auditor)).all(), newRing(p, spec.withRole(Relay)).all()
+	p.shards = map[Role]*placement.Table{Auditor: byArcs(auditors, copies(Auditor, len(auditors))), Relay: byArcs(relays, copies(Relay, len(relays)))}
+	if len(auditors) < copies(Auditor, len(auditors)) { // The first relays made up for the missing auditors.
+		for _, spare := range relays[:min(len(relays), copies(Relay, len(relays))-len(auditors))] {
 			for shard := range p.shards[Relay] {
 				addPrevious(&p.shards[Relay][shard], spare.Name)
 			}

@@ -63,7 +63,7 @@ func (f *Feed) tour(ctx context.Context) {
 			due = append(due, auditors...)
 		}
 		if wasShort = others != nil && !outdated; !wasShort {
-			others = names(slices.Concat(d.After(f.env.Self, directory.Relay), d.After(f.env.Self, directory.Auditor)))
+			others = names(slices.Concat(d.Others(f.env.Self, directory.Relay), d.After(f.env.Self, directory.Auditor)))
 		}
 		// Where all nodes are new, those that are missing have yet to start, and dials would hold them up.
 		if isNew && step < foundingSteps && len(others) > foundingLap {

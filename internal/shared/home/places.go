@@ -168,7 +168,7 @@ func (l *layout) withRole(role directory.Role, names []string) []string {
 
 // spares names the relays that keep hashes in place of missing auditors.
 func (l *layout) spares() []string {
-	return namesOf(l.Relays()[:min(l.relaysFor(len(l.Auditors())), len(l.Relays()))])
+	return namesOf(l.Holding()[:min(l.relaysFor(len(l.Auditors())), len(l.Holding()))])
 }
 
 // relaysFor is how many relays make up the copies beside so many auditors. Some relays may lie.

@@ -172,7 +172,7 @@ func lacksKey(err error) bool {
 // names the nodes that had any, and begins with those of the last time.
 func (s *Stranded) seek(ctx context.Context, d *directory.Directory, samples []sample, last []string) (having []string) {
 	names := slices.Clone(last)
-	for _, node := range slices.Concat(d.After(s.env.Self, directory.Auditor), d.After(s.env.Self, directory.Relay)) {
+	for _, node := range slices.Concat(d.After(s.env.Self, directory.Auditor), d.Others(s.env.Self, directory.Relay)) {
 		if !slices.Contains(last, node.Name) {
 			names = append(names, node.Name)
 		}

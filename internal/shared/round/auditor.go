@@ -184,7 +184,7 @@ func (g *Gatherer) count(q Question, now time.Time) {
 	case !q.Report.Crowd || !takesCrowdOf(g.env.Directory.Get(), q.Relay):
 		return
 	case g.tally != nil:
-		g.tally.Add(q.Relay, q.Report, now)
+		g.tally.Add(g.env.Directory.Get().Site(q.Relay), q.Report, now)
 	case q.Serial > g.queue[q.Relay].Serial:
 		q.Signature = nil
 		g.queue[q.Relay] = q

@@ -45,24 +45,26 @@ type Rules struct {
 	Step time.Duration
 }
 
-// RulesOf returns a network's rules. Relays that are leaving still report crowds, and may lie.
+// RulesOf returns a network's rules. The relays of a site count as one. Those that are leaving still report crowds, and may lie.
 func RulesOf(d *directory.Directory) Rules {
-	relays, tick := len(d.Relays())+len(d.Leavers(directory.Relay)), d.Timing().Tick
+	staying, leaving := d.CountSites()
+	relays, tick := staying+leaving, d.Timing().Tick
 	rules := Rules{Need: 2, Lull: time.Duration(relays) * tick / 2, Step: min(max(tick/StepsPerTick, time.Millisecond), maxStep)}
 	switch {
 	case relays >= largeNetwork:
 		rules.Need, rules.Lull = relays/relaysPerLiar+2, time.Duration(min(max(relays, minLullTicks), maxLullTicks))*tick
-	case relays == directory.MinRelays:
+	case relays == directory.MinRelays && len(d.Relays()) == staying:
 		rules.Need = 1 // So small a network bears no liar anyway.
 	}
 	// Clients go only to those that stay, and the others cannot leave without a round.
-	rules.Need, rules.Lull = min(rules.Need, len(d.Relays())), min(rules.Lull, maxLull)
+	rules.Need, rules.Lull = min(rules.Need, staying), min(rules.Lull, maxLull)
 	return rules
 }
 
 // takesCrowdOf is false for a leaver if so few relays stay that the liars among the leavers could make a round.
 func takesCrowdOf(d *directory.Directory, relay string) bool {
-	return !d.IsLeaving(relay) || RulesOf(d).Need < len(d.Relays())
+	staying, _ := d.CountSites()
+	return !d.IsLeaving(d.Site(relay)) || RulesOf(d).Need < staying
 }
 
 // Until is the time until the next moment that lies a given part of the way through a step.

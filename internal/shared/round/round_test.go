@@ -60,3 +60,33 @@ func TestNoTickMakesALullOutlastTheTenMinutes(t *testing.T) {
 		}
 	}
 }
+
+func TestTheRelaysOfOneSiteAreOneCrowd(t *testing.T) {
+	for _, c := range []struct{ relays, shared int }{{3, 2}, {4, 3}, {5, 3}, {50, 10}} {
+		network := hosttest.New(t, c.relays, 1)
+		all := network.Directory().Relays()
+		d := network.Amend(func(spec *directory.Spec) {
+			for i, node := range spec.Nodes {
+				if slices.ContainsFunc(all[:c.shared], func(n directory.Node) bool { return n.Name == node.Name }) {
+					spec.Nodes[i].URL = "https://site.example"
+				}
+			}
+		})
+		var g *Gatherer
+		network.Start("auditor-0", func(env host.Env) func(context.Context) { g = NewGatherer(env); return nil })
+		closes := func(relays []directory.Node) bool {
+			now := time.Now()
+			for _, relay := range relays {
+				g.count(Question{Relay: relay.Name, Report: Report{Round: g.tally.round, Crowd: true, Spread: true, Until: time.Hour}}, now)
+			}
+			return g.tally.Close(RulesOf(d), now)
+		}
+		if closes(all[:c.shared]) {
+			t.Errorf("%+v: one proxy closes a round", c)
+		}
+		if !closes(all[c.shared:][:RulesOf(d).Need-1]) {
+			t.Errorf("%+v: the site's crowd does not count", c)
+		}
+		network.Close()
+	}
+}

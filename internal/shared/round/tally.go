@@ -34,17 +34,17 @@ func NewTally(now time.Time) *Tally {
 	return &Tally{began: now, round: rand.Uint64(), crowds: map[string]claim{}}
 }
 
-// Add counts a relay's report. Replays and late reports do no harm.
-func (t *Tally) Add(relay string, r Report, now time.Time) {
+// Add counts the report of one of a site's relays. Replays and late reports do no harm.
+func (t *Tally) Add(site string, r Report, now time.Time) {
 	if !r.Crowd || r.Round != t.round || r.Until < -oldestCrowd {
 		return
 	}
-	c := t.crowds[relay]
+	c := t.crowds[site]
 	if until := t.began.Add(min(r.Until, now.Sub(t.began)+Lease)); until.After(c.until) {
 		c.until = until
 	}
 	c.spread = c.spread || r.Spread
-	t.crowds[relay] = c
+	t.crowds[site] = c
 }
 
 // Close ends the round if it has its crowds, and reports whether it did.
