@@ -16,7 +16,7 @@ import (
 const (
 	// The hand-ins that wait for custodians have one part in sealingShare of the connections' memory. So have those that wait
 	// for neighbours. If they are stuck, there must be connections left for forks, so each counts handInBytes more.
-	sealingShare = 8
+	sealingShare = 5
 	handInBytes  = 9 << 10
 	// A receipt is remembered for receiptEpochs at least, or maxReceipts: many seconds of a whole core.
 	receiptEpochs = 5

@@ -16,13 +16,15 @@ const (
 	OtherMessages     // the same for all other routes
 	Unread            // heads that got "retry" before their check
 	Tickets
-	Road // heads on their way up, the relay's own and those that it carries
-	// fixed has bounds of its own: the store, the table of settled heads, mirrors and peers.
+	Road    // heads on their way up, the relay's own and those that it carries
+	Almanac // its labels, the pages' indexes, and which neighbours have them
+	// fixed has bounds of its own: the store, settled heads and their proofs, mirrors and peers.
 	fixed
 )
 
-// shares are in MiB, and add up to DefaultMemory.
-var shares = [...]int64{Connections: 64, HandIns: 24, OtherMessages: 12, Unread: 4, Tickets: 32, Road: 24, fixed: 40}
+// shares are in MiB, and add up to DefaultMemory. Garbage lives in what they leave empty.
+// Ordinary hand-ins, however many, leave it at least the two for large messages.
+var shares = [...]int64{Connections: 40, HandIns: 20, OtherMessages: 12, Unread: 4, Tickets: 32, Road: 24, Almanac: 32, fixed: 36}
 
 // Of returns the use's share of a limit, in bytes. Zero means DefaultMemory.
 func (u Use) Of(limit int64) int {

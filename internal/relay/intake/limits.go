@@ -6,8 +6,8 @@ import (
 )
 
 const (
-	// A connection takes some 40 KiB, and up to connectionBytes.
-	connectionBytes = 64 << 10
+	// A connection whose hand-in waits takes connectionBytes, with its stack. An idle one takes less.
+	connectionBytes = 40 << 10
 	// Beside the open connections, one in leavingShare may be closed and still being served.
 	leavingShare = 10
 )

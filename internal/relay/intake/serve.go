@@ -97,6 +97,8 @@ func (f *front) newServer() *fasthttp.Server {
 		ReadTimeout: readTimeout, WriteTimeout: writeTimeout, IdleTimeout: idleTimeout,
 		// The server would allocate a body by its declared length. The exchange reads all but the first byte.
 		StreamRequestBody: true, MaxRequestBodySize: 1, DisablePreParseMultipartForm: true,
+		// A connection has a buffer for writing only while it writes.
+		ReduceMemoryUsage: true,
 		// The collector scans the stack of each idle worker.
 		MaxIdleWorkerDuration: time.Second,
 		LazyRequestTime:       true, NoDefaultServerHeader: true, NoDefaultContentType: true, CloseOnShutdown: true,

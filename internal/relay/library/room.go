@@ -1,10 +1,6 @@
 package library
 
-import (
-	"cmp"
-
-	"keelstone.example/treepollen/internal/machine/host"
-)
+import "keelstone.example/treepollen/internal/machine/host"
 
 // defaultRoom holds the 4.1 GiB of 120 days of 14 logs that sign 1.3 heads a second between them.
 const defaultRoom = 5 << 30
@@ -27,4 +23,4 @@ func (l *Library) room() int64 {
 }
 
 // indexRoom is the memory for the pages' indexes.
-func (l *Library) indexRoom() int64 { return cmp.Or(l.env.Memory, host.DefaultMemory) / 9 * 2 }
+func (l *Library) indexRoom() int64 { return int64(l.env.MemoryFor(host.Almanac)) }

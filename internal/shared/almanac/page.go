@@ -1,7 +1,6 @@
 package almanac
 
 import (
-	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
@@ -9,8 +8,6 @@ import (
 	"errors"
 	"hash/crc32"
 	"slices"
-
-	"golang.org/x/crypto/cryptobyte"
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/clock"
@@ -88,7 +85,7 @@ func encode(r Range, lines []line, hashOf HashSource) (page []byte) {
 	return append(appendChecksum(page, 0), blocks...)
 }
 
-// bitsOf gives a size two bits of a block's filter, which spares 19 of 20 absent sizes their read.
+// bitsOf gives a size two bits of a block's filter.
 func bitsOf(size int64) uint64 {
 	mixed := uint64(size) * 0x9e3779b97f4a7c15
 	return 1<<(mixed>>58) | 1<<(mixed>>52&63)
@@ -112,147 +109,6 @@ func linesOf(r Range, checkpoints [][]byte, hashOf HashSource) (lines []line) {
 	return lines
 }
 
-// IndexBytes is about how much memory a page takes at a relay that has it.
-func (p Page) IndexBytes() int64 { return 500 + int64(p.Heads)*20/blockHeads }
-
-// An Index finds the blocks of a size in a page.
-type Index struct {
-	Range
-	usual   []byte
-	firsts  []int64
-	filters []uint64
-	bounds  []uint32 // of the blocks, so one more than those
-	// hash and halves are the page's. The halves are zero unless its first block has shown them.
-	hash   head.Hash
-	halves [2]head.Hash
-}
-
-// ParseIndex reads the start of a page, and keeps no reference to it.
-func ParseIndex(start []byte) (*Index, error) {
-	x, err := parseHeader(start, func(Range, head.Hash) {})
-	if err != nil || len(x.firsts) == 0 || int(x.bounds[1]) > len(start) {
-		return x, err
-	}
-	if b, ok := parseBlock(start[x.bounds[0]:x.bounds[1]], x.Range, x.usual); ok && cuts(b.lines, x.Range) {
-		var p path
-		b.readPath(&p, b.lines[0].size, x.hash)
-		if side := (p.size - 1) >> (x.Level - 1) & 1; p.climb(x.Level) == x.hash {
-			x.halves[side], x.halves[1-side] = p.climb(x.Level-1), p.siblingAt(x.Level-1)
-		}
-	}
-	return x, nil
-}
-
-// knows reports whether a path, from a block whose checksum holds, is of a label's subtree and not from another page's file.
-// The page was verified when it came, so that spares a look-up the hashes up to the label's. x may be nil.
-func (x *Index) knows(label *Label, p *path) bool {
-	if x == nil || x.Range != label.Range || x.hash != label.Hash || x.halves[0] == (head.Hash{}) || p.level == x.Level {
-		return false
-	}
-	return p.siblingAt(x.Level-1) == x.halves[(p.size-1)>>(x.Level-1)&1^1]
-}
-
-func parseHeader(page []byte, visit func(Range, head.Hash)) (*Index, error) {
-	rest, ok := bytes.CutPrefix(page, []byte(magic))
-	in, length := cryptobyte.String(rest), uint32(0)
-	if !ok || !in.ReadUint32(&length) || int64(length) > int64(min(len(page), MaxHeader)) {
-		return nil, ErrDamaged
-	}
-	var level uint8
-	var index uint64
-	in, ok = cutChecksum(page[:length])
-	ok = ok && in.Skip(len(magic)+4) && in.ReadUint8(&level) && in.ReadUint64(&index)
-	x := &Index{Range: Range{Level: int(level), Index: int64(index)}}
-	if !ok || !x.isValid() {
-		return nil, ErrDamaged
-	}
-	for _, part := range slices.AppendSeq([]Range{x.Range}, Peaks(x.Lo())) {
-		var hash head.Hash
-		ok = ok && in.CopyBytes(hash[:])
-		visit(part, hash)
-		if part == x.Range {
-			x.hash = hash
-		}
-	}
-	var usual cryptobyte.String
-	ok = ok && in.ReadUint16LengthPrefixed(&usual)
-	count := len(in) / 20
-	x.filters = make([]uint64, 0, count)
-	x.usual, x.firsts, x.bounds = bytes.Clone(usual), make([]int64, 0, count), append(make([]uint32, 0, count+1), length)
-	for ok && !in.Empty() {
-		var first, filter uint64
-		var end uint32
-		ok = in.ReadUint64(&first) && in.ReadUint64(&filter) && in.ReadUint32(&end) && end <= MaxPage && length+end > x.bounds[len(x.firsts)]
-		x.firsts, x.filters, x.bounds = append(x.firsts, int64(first)), append(x.filters, filter), append(x.bounds, length+end)
-	}
-	if !ok || !slices.IsSorted(x.firsts) {
-		return nil, ErrDamaged
-	}
-	return x, nil
-}
-
-// Bytes is the length of the whole page.
-func (x *Index) Bytes() int64 { return int64(x.bounds[len(x.firsts)]) }
-
-func (x *Index) blocksOf(size int64) (first, end int) {
-	// Heads are spread about evenly, and each step of a binary search would miss the processor's cache.
-	share := float64(size-x.Lo()) / float64(x.Hi()-x.Lo())
-	for first = int(min(max(share, 0), 1) * float64(len(x.firsts))); first > 0 && x.firsts[first-1] >= size; {
-		first--
-	}
-	for first < len(x.firsts) && x.firsts[first] < size {
-		first++
-	}
-	for end = first; end < len(x.firsts) && x.firsts[end] == size; {
-		end++
-	}
-	if bits := bitsOf(size); first > 0 && x.filters[first-1]&bits == bits {
-		first--
-	}
-	return first, end
-}
-
-// MayHave reports whether the page is worth reading for a size.
-func (x *Index) MayHave(size int64) bool {
-	first, end := x.blocksOf(size)
-	return first < end
-}
-
-// Excerpt has read fetch the bytes of the page in which the heads of a size would be. It lists the blocks in room, if that has any.
-func (x *Index) Excerpt(room [][]byte, size int64, read func(offset int64, length int) ([]byte, error)) (Excerpt, error) {
-	first, end := x.blocksOf(size)
-	if first == end {
-		return Excerpt{}, nil
-	}
-	data, err := read(int64(x.bounds[first]), int(x.bounds[end]-x.bounds[first]))
-	if err != nil {
-		return Excerpt{}, err
-	}
-	return Excerpt{Usual: x.usual, Blocks: x.appendBlocks(room[:0], data, first, end), index: x}, nil
-}
-
-func (x *Index) appendBlocks(blocks [][]byte, data []byte, first, end int) [][]byte {
-	for i := first; i < end; i++ {
-		blocks = append(blocks, data[x.bounds[i]-x.bounds[first]:x.bounds[i+1]-x.bounds[first]])
-	}
-	return blocks
-}
-
-// HasChecksums reports whether the bytes are a whole page that no fault has changed. That is far quicker than its digest.
-func (x *Index) HasChecksums(page []byte) bool {
-	if int64(len(page)) != x.Bytes() {
-		return false
-	}
-	var start uint32
-	for _, end := range x.bounds {
-		if _, ok := cutChecksum(page[start:end]); !ok {
-			return false
-		}
-		start = end
-	}
-	return true
-}
-
 // Unbind returns a page's checkpoints, and adds its hashes to those given, if any. It checks no signature.
 func Unbind(page []byte, origin string, hashes Hashes) (checkpoints [][]byte, err error) {
 	var peaks [maxLevel + 1]head.Hash
@@ -262,10 +118,10 @@ func Unbind(page []byte, origin string, hashes Hashes) (checkpoints [][]byte, er
 	}
 	var pacer clock.Pacer
 	var p path
-	for i, data := range x.appendBlocks(nil, page[x.bounds[0]:], 0, len(x.firsts)) {
+	for i, data := range x.appendBlocks(nil, page[x.start(0):], 0, x.count) {
 		pacer.Pace()
-		b, ok := parseBlock(data, x.Range, x.usual)
-		if !ok || len(b.lines) == 0 || b.lines[0].size != x.firsts[i] || countHashes(b.Range, b.lines)*len(head.Hash{}) != len(b.row) {
+		b, ok := parseBlock(data, x.Range, x.usual())
+		if !ok || len(b.lines) == 0 || b.lines[0].size != x.first(i) || countHashes(b.Range, b.lines)*len(head.Hash{}) != len(b.row) {
 			return nil, ErrDamaged
 		}
 		if hashes != nil {

@@ -171,7 +171,7 @@ func TestChangedLabelsReplaceThoseThatTheyOverlap(t *testing.T) {
 func FuzzPage(f *testing.F) {
 	log := newFixture(simlog.Tiles)
 	c, page := log.evenPage(f, 5, 115)
-	length := must.Get(ParseIndex(page)).bounds[0]
+	length := must.Get(ParseIndex(page)).start(0)
 	f.Add(page[:length-4], page[length:len(page)-4])
 	f.Fuzz(func(t *testing.T, header, block []byte) {
 		block = appendChecksum(slices.Clone(block), 0)
