@@ -291,7 +291,8 @@ func (j *Judge) tendCopies(ctx context.Context) {
 		window := j.env.Directory.Get().Timing().Window
 		oldest := clock.Now().Add(-window)
 		j.budget.Forget(oldest)
-		j.Homes.Fold(func(e feed.Entry) bool {
+		isWanted := func(came int64) bool { return folding && came < oldest.Unix() || j.unsent.mayInclude(came) }
+		j.Homes.FoldOf(isWanted, func(e feed.Entry) bool {
 			body, _ := entry.Decode(e.Body)
 			if body.Bridge == nil {
 				j.publishUnproven(e)

@@ -50,8 +50,12 @@ func (j *Judge) noteSent() {
 	}
 }
 
+func (u *unsent) mayInclude(came int64) bool {
+	return !u.madeUp.Load() && u.from.Unix() <= came && came <= u.to.Unix()
+}
+
 func (j *Judge) markIfUnsent(e feed.Entry) {
-	if j.unsent.madeUp.Load() || e.Time < j.unsent.from.Unix() || e.Time > j.unsent.to.Unix() {
+	if !j.unsent.mayInclude(e.Time) {
 		return
 	}
 	if h, _, err := entry.Open(j.env.Directory.Get().Logs(), e); err == nil && j.Check(h.LogID(), h.Tree()) != ledger.Conflicting {

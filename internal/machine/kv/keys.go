@@ -13,6 +13,7 @@ const (
 	SpaceCustody  = 'c'
 	SpaceFeed     = 'f'
 	SpaceHome     = 'h'
+	SpaceListing  = 'i'
 	SpaceJudge    = 'j'
 	SpaceLookout  = 'l'
 	SpaceMirror   = 'm'

@@ -51,7 +51,7 @@ func BenchmarkRefill(b *testing.B) {
 				page = append(page, recordOf(proven(log.Head(head.Tree{N: int64(1 + 100*(first+i))}))))
 			}
 			for _, name := range sources {
-				(&disk{store: disks[name]}).Write(page)
+				(&disk{store: disks[name]}).Write(page, nil)
 			}
 			return nil
 		})

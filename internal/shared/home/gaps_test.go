@@ -107,8 +107,8 @@ func TestAUsedDiskWithManyRecordsSoonGetsJustThoseThatItLacks(t *testing.T) {
 			lacked = append(lacked, recordOf(Judged{Head: log.Head(head.Tree{N: 1 + 100*size})}))
 		}
 		for name, k := range h.holders {
-			if k.disk.Write(common); name != "relay-0" {
-				k.disk.Write(lacked)
+			if writeUnlisted(k.disk.store, common); name != "relay-0" {
+				writeUnlisted(k.disk.store, lacked)
 			}
 			h.Disk(name).WriteSync(&kv.Batch{})
 			h.Crash(name)

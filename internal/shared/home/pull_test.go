@@ -52,7 +52,7 @@ func TestARestartCostsNoLookUpForEachCopy(t *testing.T) {
 			})
 		}
 		for name, k := range h.holders {
-			k.disk.Write(copies)
+			writeUnlisted(k.disk.store, copies)
 			h.Disk(name).WriteSync(&kv.Batch{})
 		}
 		for name := range h.holders {

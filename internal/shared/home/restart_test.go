@@ -26,7 +26,7 @@ func TestARelayWithManyRecordsSoonHasThoseThatItLacked(t *testing.T) {
 			h.Crash(name)
 		}
 		for _, name := range append(neighbours, "relay-0") {
-			(&disk{store: h.Disk(name)}).Write(common)
+			writeUnlisted(h.Disk(name), common)
 			h.Disk(name).WriteSync(&kv.Batch{})
 		}
 		var sent atomic.Int64

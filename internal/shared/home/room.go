@@ -117,7 +117,7 @@ func (k *Holder) tendRoom(ctx context.Context) {
 			k.replica.SetFloor(floor)
 		})
 		var pacer clock.Pacer
-		k.sweep(func(_, value []byte) bool { return timeOf(value) < floor && parse(value).isProven() }, func() bool {
+		k.sweep(func(height int64) bool { return height < floor }, func(_, value []byte) bool { return rules{}.Height(value) < floor }, func() bool {
 			pacer.Pace()
 			return ctx.Err() == nil
 		})

@@ -2,6 +2,7 @@ package home
 
 import (
 	"bytes"
+	"math"
 	"slices"
 
 	"keelstone.example/treepollen/head"
@@ -44,10 +45,17 @@ func (d *disk) Scan(lo []byte, visit func(key, value []byte) bool) {
 	})
 }
 
-func (d *disk) Write(records []replica.Record) {
+func (d *disk) ScanListings(lo []byte, visit func(key, value []byte) bool) {
+	d.store.Scan(kv.Key(kv.SpaceListing, lo), kv.End(kv.Key(kv.SpaceListing)), func(key, value []byte) bool { return visit(key[1:], value) })
+}
+
+func (d *disk) Write(records, listings []replica.Record) {
 	var b kv.Batch
 	for _, r := range records {
 		b.Set(kv.Key(kv.SpaceHome, r.Key), r.Value)
+	}
+	for _, l := range listings {
+		b.Set(kv.Key(kv.SpaceListing, l.Key), l.Value)
 	}
 	d.store.Write(&b)
 	d.written++
@@ -57,6 +65,7 @@ func (d *disk) Delete(keys [][]byte) {
 	var b kv.Batch
 	for _, key := range keys {
 		b.Delete(kv.Key(kv.SpaceHome, key))
+		b.Delete(kv.Key(kv.SpaceListing, key))
 	}
 	d.store.Write(&b)
 }
@@ -122,25 +131,35 @@ func (k *Holder) recordsOfSize(log head.LogID, size int64, after feed.Key, limit
 	return records
 }
 
-// sweep shows goes each record in turn, and deletes those for which it returns true.
+// sweep shows goes each record of a wanted height in turn, and deletes those for which it returns true. It reads no others.
 // It calls rest after each page, and stops if that returns false.
-func (k *Holder) sweep(goes func(key, value []byte) bool, rest func() bool) {
-	const pageSize = 256
+func (k *Holder) sweep(wanted func(height int64) bool, goes func(key, value []byte) bool, rest func() bool) {
+	// A page has so many listings, of which one whose record is read counts for readCost.
+	const pageSize, readCost = 8192, 32
+	for unread := true; unread; {
+		k.locked(func() { unread = k.replica.Prepare() })
+	}
 	for from := []byte{}; ; {
 		var going []replica.Record
-		seen := 0
-		k.disk.Scan(from, func(key, value []byte) bool {
-			if seen++; seen > pageSize {
-				from = slices.Clone(key)
-			} else if goes(key, value) {
-				going = append(going, replica.Record{Key: slices.Clone(key), Value: slices.Clone(value)})
+		seen, more := 0, false
+		k.disk.ScanListings(from, func(key, listing []byte) bool {
+			if seen >= pageSize {
+				from, more = slices.Clone(key), true
+				return false
 			}
-			return seen <= pageSize
+			if seen++; !wanted(replica.HeightIn(listing)) {
+				return true
+			}
+			seen += readCost
+			if value, held := k.disk.Get(key); held && goes(key, value) {
+				going = append(going, replica.Record{Key: slices.Clone(key), Value: value})
+			}
+			return true
 		})
 		if len(going) > 0 {
 			k.locked(func() { k.replica.Drop(going) })
 		}
-		if seen <= pageSize || !rest() {
+		if !more || !rest() {
 			return
 		}
 	}
@@ -150,9 +169,14 @@ func (k *Holder) sweep(goes func(key, value []byte) bool, rest func() bool) {
 // It calls rest after each page, and stops if that returns false. Relays keep no hashes of old
 // heads, so with under three auditors it deletes none.
 func (k *Holder) Fold(folds func(feed.Entry) bool, rest func() bool) {
+	k.FoldOf(func(int64) bool { return true }, folds, rest)
+}
+
+// FoldOf is Fold for the copies without a proof, and for the proven ones that came at a wanted time.
+func (k *Holder) FoldOf(wanted func(came int64) bool, folds func(feed.Entry) bool, rest func() bool) {
 	k.dropHearsay()
 	noted := false
-	k.sweep(func(key, value []byte) bool {
+	k.sweep(func(height int64) bool { return height == math.MaxInt64 || wanted(height) }, func(key, value []byte) bool {
 		goes := folds(k.entryOf(key, value)) && len(k.env.Directory.Get().Auditors()) >= Copies
 		if goes && !noted {
 			k.noteFolded()

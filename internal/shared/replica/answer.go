@@ -12,11 +12,9 @@ type limits struct {
 	pageBytes  int // of records end a reply
 	maxHave    int // bounds a request, and how many records its answer passes over
 	fewRecords uint64
-	// A read passes over up to longestGap records, which cost about as much as a seek, and is planned for longestRun.
-	longestGap, longestRun int
 }
 
-var usualLimits = limits{pageBytes: 1 << 20, maxHave: 1 << 14, fewRecords: 256, longestGap: 16, longestRun: 1024}
+var usualLimits = limits{pageBytes: 1 << 20, maxHave: 1 << 14, fewRecords: 256}
 
 // Request asks one of three questions, each narrower than the one before.
 type Request struct {
@@ -113,23 +111,25 @@ func (r *Replica) page(f Fetch) Reply {
 	for _, digest := range f.Have {
 		have[digest] = true
 	}
-	isWanted := func(l listing) bool { return !isBelow(f.Floor, l.height) && !have[l.digest] }
-	reply, size, seen := Reply{Life: r.shards[f.Span.Shard].life}, 0, 0
-	visit := func(key, value []byte) bool {
-		switch seen++; {
-		case !f.Span.has(key):
-		case size >= r.pageBytes || seen > 2*r.maxHave:
-			reply.Next = slices.Clone(key)
-		case len(have) == 0 && f.Floor == 0 || isWanted(listing{height: r.height(value), digest: r.recordDigest(key, value)}):
-			both := slices.Concat(key, value)
-			reply.Records, size = append(reply.Records, Record{slices.Clip(both[:len(key)]), both[len(key):]}), size+len(both)
-		}
-		return reply.Next == nil
+	// An empty disk wants all, and gets a plain stream.
+	scan, wantsAll := r.config.Disk.ScanListings, len(have) == 0 && f.Floor == 0
+	if wantsAll {
+		scan = r.config.Disk.Scan
 	}
-	for part := range r.runsOf(f.Span, isWanted) {
-		if r.scan(f.Span, part, visit); reply.Next != nil {
+	reply, size, seen := Reply{Life: r.shards[f.Span.Shard].life}, 0, 0
+	for key, value := range r.scanSpan(scan, f.Span, f.Floor) {
+		if seen++; size >= r.pageBytes || seen > 2*r.maxHave {
+			reply.Next = slices.Clone(key)
 			break
 		}
+		if !wantsAll {
+			if l := decodeListing(value); isBelow(f.Floor, l.height) || have[l.digest()] {
+				continue
+			}
+			value, _ = r.config.Disk.Get(key)
+		}
+		both := slices.Concat(key, value)
+		reply.Records, size = append(reply.Records, Record{slices.Clip(both[:len(key)]), both[len(key):]}), size+len(both)
 	}
 	return reply
 }

@@ -34,15 +34,23 @@ type realDisk struct {
 func (d *realDisk) Scan(lo []byte, visit func(key, value []byte) bool) {
 	d.Disk.Scan(kv.Key('x', lo), []byte{'y'}, func(key, value []byte) bool { return visit(key[1:], value) })
 }
+
+func (d *realDisk) ScanListings(lo []byte, visit func(key, value []byte) bool) {
+	d.Disk.Scan(kv.Key('y', lo), []byte{'z'}, func(key, value []byte) bool { return visit(key[1:], value) })
+}
+
 func (d *realDisk) Get(key []byte) ([]byte, bool) { return d.Disk.Get(kv.Key('x', key)) }
 func (d *realDisk) Delete([][]byte)               { panic("a holder deletes nothing") }
 func (d *realDisk) Mark() Mark                    { return d.mark }
 func (d *realDisk) SetMark(m Mark)                { d.mark = m }
 
-func (d *realDisk) Write(records []Record) {
+func (d *realDisk) Write(records, listings []Record) {
 	var b kv.Batch
 	for _, r := range records {
 		b.Set(kv.Key('x', r.Key), r.Value)
+	}
+	for _, l := range listings {
+		b.Set(kv.Key('y', l.Key), l.Value)
 	}
 	d.WriteSync(&b)
 }
@@ -72,11 +80,11 @@ func writeRecords(d *realDisk, skip int) {
 			page = append(page, r)
 		}
 		if len(page) == 3000 {
-			d.Write(page)
+			d.Write(page, nil)
 			page = nil
 		}
 	}
-	d.Write(page)
+	d.Write(page, nil)
 }
 
 // refill pulls from all sources at once, as a node would, and counts the bytes on the wire.

@@ -25,12 +25,20 @@ type sum struct {
 	count uint64
 }
 
-func (s *sum) add(hash [sha256.Size]byte, op func(a, b, carry uint64) (uint64, uint64)) {
+func sumOf(hash [sha256.Size]byte) sum {
+	s := sum{count: 1}
+	for i := range s.words {
+		s.words[i] = binary.BigEndian.Uint64(hash[8*i:])
+	}
+	return s
+}
+
+func (s *sum) add(other sum, op func(a, b, carry uint64) (uint64, uint64)) {
 	var carry uint64
 	for i := range s.words {
-		s.words[i], carry = op(s.words[i], binary.BigEndian.Uint64(hash[8*i:]), carry)
+		s.words[i], carry = op(s.words[i], other.words[i], carry)
 	}
-	s.count, _ = op(s.count, 1, 0)
+	s.count, _ = op(s.count, other.count, 0)
 }
 
 func (s *sum) digest() Digest {
@@ -44,7 +52,7 @@ func (s *sum) digest() Digest {
 	return digestOf(data)
 }
 
-// sums are read anew in each run, and never stored, so they cannot disagree with a disk.
+// sums are made from the listings in each run.
 type sums struct {
 	unread  bool
 	whole   sum
@@ -53,8 +61,9 @@ type sums struct {
 
 type bucketSum struct {
 	sum
-	stems    stems
-	listings []listing
+	// No record is higher than highest.
+	highest uint32
+	stems   stems
 }
 
 func (s *sums) bucket(bucket byte) Digest {
@@ -78,58 +87,40 @@ func (r *Replica) recordDigest(key, value []byte) Digest {
 	return Digest(hash[:])
 }
 
-func (r *Replica) count(key, value []byte, hash [sha256.Size]byte) {
+func (b *bucketSum) include(l listing) {
+	b.add(sumOf(l.hash), bits.Add64)
+	b.highest = max(b.highest, l.height)
+}
+
+// change goes with every write and deletion, in a shard that has been read. It returns the new value's listing.
+func (r *Replica) change(key, from, to []byte) (l listing) {
 	s := &r.shards[key[0]].sums
-	if s.unread {
-		return
-	}
 	if s.buckets == nil {
 		s.buckets = map[byte]*bucketSum{}
 	}
-	if s.buckets[key[1]] == nil {
-		s.buckets[key[1]] = &bucketSum{}
-	}
-	b, l := s.buckets[key[1]], listing{placeOf(key), r.height(value), Digest(hash[:])}
-	s.whole.add(hash, bits.Add64)
-	b.add(hash, bits.Add64)
-	word, mask := r.bitsOf(key)
-	b.stems[word] |= mask
-	if n := len(b.listings); n == cap(b.listings) { // Doubling would waste a third of the memory.
-		b.listings = append(make([]listing, 0, n+n/8+2), b.listings...)
-	}
-	at, _ := b.find(l)
-	b.listings = slices.Insert(b.listings, at, l)
-}
-
-func (r *Replica) discount(key []byte, hash [sha256.Size]byte) {
-	s := &r.shards[key[0]].sums
 	b := s.buckets[key[1]]
 	if b == nil {
-		return
+		b = &bucketSum{stems: r.newStems(nil)}
+		s.buckets[key[1]] = b
 	}
-	if at, found := b.find(listing{place: placeOf(key), digest: Digest(hash[:])}); found {
-		s.whole.add(hash, bits.Sub64)
-		b.add(hash, bits.Sub64)
-		b.listings = slices.Delete(b.listings, at, at+1)
+	if from != nil {
+		hash := r.hash(key, from)
+		s.whole.add(sumOf(hash), bits.Sub64)
+		b.add(sumOf(hash), bits.Sub64)
+		r.recent.Delete(r.shorten(Digest(hash[:])))
+	}
+	if to != nil {
+		l = r.listingOf(key, to)
+		s.whole.add(sumOf(l.hash), bits.Add64)
+		b.include(l)
+		b.stems.add(r.stemOf(key))
+		r.remember(l.digest())
 	}
 	if b.count == 0 {
 		delete(s.buckets, key[1])
 	}
-}
-
-// change goes with every write and deletion.
-func (r *Replica) change(key, from, to []byte) {
-	if from != nil {
-		hash := r.hash(key, from)
-		r.discount(key, hash)
-		r.recent.Delete(r.shorten(Digest(hash[:])))
-	}
-	if to != nil {
-		hash := r.hash(key, to)
-		r.count(key, to, hash)
-		r.remember(Digest(hash[:]))
-	}
 	r.config.Rules.Changed(key, from, to)
+	return l
 }
 
 // Prepare reads one shard's sums, and reports whether it found any to do. A start
@@ -145,24 +136,44 @@ func (r *Replica) Prepare() bool {
 }
 
 func (r *Replica) read(shard byte) {
-	if s := &r.shards[shard]; s.unread {
-		s.unread = false
-		r.scanShard(shard, func(key, value []byte) { r.count(key, value, r.hash(key, value)) })
+	s := &r.shards[shard]
+	if !s.unread {
+		return
 	}
+	r.list(shard)
+	s.sums = sums{buckets: map[byte]*bucketSum{}}
+	for next := []byte{shard, 0}; len(next) > 0 && next[0] == shard; {
+		bucket := next[1]
+		var b *bucketSum
+		if b, next = r.readBucket(shard, bucket); b.count > 0 {
+			s.buckets[bucket] = b
+			s.whole.add(b.sum, bits.Add64)
+		}
+	}
+}
+
+// readBucket also returns the first key after the bucket, if there is one.
+func (r *Replica) readBucket(shard, bucket byte) (b *bucketSum, next []byte) {
+	b = &bucketSum{}
+	var all []stem
+	r.config.Disk.ScanListings([]byte{shard, bucket}, func(key, stored []byte) bool {
+		if key[0] != shard || key[1] != bucket {
+			next = slices.Clone(key)
+			return false
+		}
+		b.include(decodeListing(stored))
+		if s := r.stemOf(key); len(all) == 0 || all[len(all)-1] != s {
+			all = append(all, s)
+		}
+		return true
+	})
+	b.stems = r.newStems(all)
+	return b, next
 }
 
 func (r *Replica) digest(shard byte) Digest {
 	r.read(shard)
 	return r.shards[shard].whole.digest()
-}
-
-func (r *Replica) scanShard(shard byte, visit func(key, value []byte)) {
-	r.config.Disk.Scan([]byte{shard}, func(key, value []byte) bool {
-		if key[0] == shard {
-			visit(key, value)
-		}
-		return key[0] == shard
-	})
 }
 
 // Span is the keys of some buckets, from From on and, unless To is empty, below To.

@@ -2,7 +2,7 @@ package replica
 
 import (
 	"bytes"
-	"cmp"
+	"crypto/sha256"
 	"encoding/binary"
 	"iter"
 	"maps"
@@ -10,84 +10,93 @@ import (
 	"slices"
 )
 
-// Each bucket lists its records in memory, so that a comparison reads only those that it sends.
+// Each record has a listing beside it on the disk, under the same key. A start and a comparison read only those.
 
-// listing stands for one record, in 24 bytes.
 type listing struct {
-	// place is the four bytes of the key after the bucket, so listings are in the order of their keys.
-	place  uint32
+	hash   [sha256.Size]byte
 	height uint32
-	digest Digest
 }
 
-func placeOf(key []byte) uint32 {
-	var padded [6]byte
-	copy(padded[:], key)
-	return binary.BigEndian.Uint32(padded[2:])
+const (
+	listingSize = sha256.Size + 4
+	// changesAtOnce bounds a write that is about a whole shard.
+	changesAtOnce = 1024
+)
+
+func (r *Replica) listingOf(key, value []byte) listing {
+	return listing{r.hash(key, value), r.height(value)}
 }
 
 func (r *Replica) height(value []byte) uint32 {
 	return uint32(min(max(r.config.Rules.Height(value), 0), math.MaxUint32))
 }
 
+func (l listing) digest() Digest { return Digest(l.hash[:]) }
+
+func (l listing) under(key []byte) Record {
+	return Record{key, binary.BigEndian.AppendUint32(append(make([]byte, 0, listingSize), l.hash[:]...), l.height)}
+}
+
+func decodeListing(stored []byte) listing {
+	return listing{[sha256.Size]byte(stored), binary.BigEndian.Uint32(stored[sha256.Size:])}
+}
+
+// HeightIn gives the height of a stored listing's record.
+func HeightIn(stored []byte) int64 {
+	if height := decodeListing(stored).height; height < math.MaxUint32 {
+		return int64(height)
+	}
+	return math.MaxInt64
+}
+
 func isBelow(floor int64, height uint32) bool { return int64(height) < min(floor, math.MaxUint32) }
 
-func (b *bucketSum) find(l listing) (at int, found bool) {
-	return slices.BinarySearchFunc(b.listings, l, func(x, y listing) int {
-		if x.place != y.place {
-			return cmp.Compare(x.place, y.place)
-		}
-		return bytes.Compare(x.digest[:], y.digest[:])
-	})
-}
-
-// isListed reports, without a read, whether a record is here with the same state and height.
-func (r *Replica) isListed(record Record) bool {
-	r.read(record.Key[0])
-	b := r.shards[record.Key[0]].buckets[record.Key[1]]
-	if b == nil {
-		return false
-	}
-	l := listing{placeOf(record.Key), r.height(record.Value), r.recordDigest(record.Key, record.Value)}
-	at, found := b.find(l)
-	return found && b.listings[at] == l
-}
-
-// FloorUnder returns the least floor that has a share of the records below it, of those that any floor can have.
-func (r *Replica) FloorUnder(share float64) (floor int64) {
-	countAt, all := map[uint32]int{}, 0
-	for shard := range r.shards {
-		r.read(byte(shard))
-		for _, b := range r.shards[shard].buckets {
-			for _, l := range b.listings {
-				if l.height < math.MaxUint32 {
-					countAt[l.height]++
-					all++
-				}
+// list makes a shard's listings, on a disk from before there were any. The first record's comes last, and shows that all are there.
+func (r *Replica) list(shard byte) {
+	var first, page []Record
+	for key, value := range within(r.config.Disk.Scan, []byte{shard}, nil, nil) {
+		listed := r.listingOf(key, value).under(slices.Clone(key))
+		if first == nil {
+			for range within(r.config.Disk.ScanListings, key, nil, append(slices.Clone(key), 0)) {
+				return
 			}
+			first = []Record{listed}
+		} else if page = append(page, listed); len(page) == changesAtOnce {
+			r.config.Disk.Write(nil, page)
+			page = nil
 		}
 	}
-	left := share * float64(all)
-	for _, height := range slices.Sorted(maps.Keys(countAt)) {
-		if left <= 0 {
-			break
-		}
-		floor, left = int64(height)+1, left-float64(countAt[height])
-	}
-	return floor
+	r.config.Disk.Write(nil, append(page, first...))
 }
 
-// listed gives the buckets that a span touches, each with all its listings.
-func (r *Replica) listed(s Span) iter.Seq2[byte, []listing] {
-	return func(yield func(byte, []listing) bool) {
+// A scanner is Disk.Scan or Disk.ScanListings.
+type scanner func(lo []byte, visit func(key, value []byte) bool)
+
+// within gives the keys that have a prefix, from one on and, unless to is empty, below another.
+func within(scan scanner, prefix, from, to []byte) iter.Seq2[[]byte, []byte] {
+	return func(yield func(key, value []byte) bool) {
+		scan(slices.MaxFunc([][]byte{prefix, from}, bytes.Compare), func(key, value []byte) bool {
+			return bytes.HasPrefix(key, prefix) && (len(to) == 0 || bytes.Compare(key, to) < 0) && yield(key, value)
+		})
+	}
+}
+
+// scanSpan passes over the buckets that are all below a floor.
+func (r *Replica) scanSpan(scan scanner, s Span, floor int64) iter.Seq2[[]byte, []byte] {
+	return func(yield func(key, value []byte) bool) {
 		r.read(s.Shard)
 		for _, bucket := range s.Buckets {
-			b, start := r.shards[s.Shard].buckets[bucket], []byte{s.Shard, bucket}
-			if b == nil || bytes.Compare(start, s.From[:min(len(s.From), len(start))]) < 0 {
+			b, prefix := r.shards[s.Shard].buckets[bucket], []byte{s.Shard, bucket}
+			if len(s.To) > 0 && bytes.Compare(prefix, s.To) >= 0 {
+				return
+			}
+			if b == nil || isBelow(floor, b.highest) || bytes.Compare(prefix, s.From[:min(len(s.From), len(prefix))]) < 0 {
 				continue
 			}
-			if len(s.To) > 0 && bytes.Compare(start, s.To) >= 0 || !yield(bucket, b.listings) {
-				return
+			for key, value := range within(scan, prefix, s.From, s.To) {
+				if !yield(key, value) {
+					return
+				}
 			}
 		}
 	}
@@ -95,76 +104,33 @@ func (r *Replica) listed(s Span) iter.Seq2[byte, []listing] {
 
 // digestsIn lists this node's records from the start of a span, and says where it stopped if they are too many.
 func (r *Replica) digestsIn(s Span) (have []Digest, end []byte) {
-	for bucket, listings := range r.listed(s) {
-		switch {
-		case len(have)+len(listings) <= r.maxHave:
-			for _, l := range listings {
-				have = append(have, l.digest)
-			}
-		case len(have) > 0:
-			return have, []byte{s.Shard, bucket}
-		default:
-			return r.digestsOnDisk(s, bucket)
+	for key, stored := range r.scanSpan(r.config.Disk.ScanListings, s, 0) {
+		if len(have) == r.maxHave {
+			return have, slices.Clone(key)
 		}
+		have = append(have, decodeListing(stored).digest())
 	}
 	return have, nil
 }
 
-// digestsOnDisk is for a bucket that does not fit in one request. Only whole keys can divide it.
-func (r *Replica) digestsOnDisk(s Span, bucket byte) (have []Digest, end []byte) {
-	if bucket < math.MaxUint8 {
-		end = []byte{s.Shard, bucket + 1}
+// FloorUnder returns the least floor that has a share of the records below it, of those that any floor can have.
+func (r *Replica) FloorUnder(share float64) (floor int64) {
+	for shard := range r.shards {
+		r.read(byte(shard))
 	}
-	r.scan(s, run{position(bucket, 0), position(bucket, math.MaxUint32)}, func(key, value []byte) bool {
-		if len(have) == r.maxHave {
-			end = slices.Clone(key)
-			return false
-		}
-		have = append(have, r.recordDigest(key, value))
-		return true
-	})
-	return have, end
-}
-
-// run is the records of a shard from one position to another, which are read in one go.
-type run struct{ first, last uint64 }
-
-func position(bucket byte, place uint32) uint64 { return uint64(bucket)<<32 | uint64(place) }
-
-// runsOf covers the wanted records of a span, in order.
-func (r *Replica) runsOf(s Span, isWanted func(listing) bool) iter.Seq[run] {
-	return func(yield func(run) bool) {
-		var open run
-		wanted, gap := 0, 0
-		for bucket, listings := range r.listed(s) {
-			for _, l := range listings {
-				if !isWanted(l) {
-					gap++
-					continue
-				}
-				at := position(bucket, l.place)
-				if wanted > 0 && at != open.last && (gap > r.longestGap || wanted >= r.longestRun) {
-					if wanted = 0; !yield(open) {
-						return
-					}
-				}
-				if wanted == 0 {
-					open.first = at
-				}
-				open.last, wanted, gap = at, wanted+1, 0
-			}
-		}
-		if wanted > 0 {
-			yield(open)
+	countAt, all := map[int64]int{}, 0
+	for _, stored := range within(r.config.Disk.ScanListings, nil, nil, nil) {
+		if height := HeightIn(stored); height < math.MaxInt64 {
+			countAt[height]++
+			all++
 		}
 	}
-}
-
-// scan visits the records of a run that are within the ends of a span.
-func (r *Replica) scan(s Span, part run, visit func(key, value []byte) bool) {
-	lo := binary.BigEndian.AppendUint32([]byte{s.Shard, byte(part.first >> 32)}, uint32(part.first))
-	lo = bytes.TrimRight(lo, "\x00") // A short key's place is padded.
-	r.config.Disk.Scan(slices.MaxFunc([][]byte{lo, s.From}, bytes.Compare), func(key, value []byte) bool {
-		return key[0] == s.Shard && position(key[1], placeOf(key)) <= part.last && (len(s.To) == 0 || bytes.Compare(key, s.To) < 0) && visit(key, value)
-	})
+	left := share * float64(all)
+	for _, height := range slices.Sorted(maps.Keys(countAt)) {
+		if left <= 0 {
+			break
+		}
+		floor, left = height+1, left-float64(countAt[height])
+	}
+	return floor
 }

@@ -51,10 +51,13 @@ func (p *Pull) confirm(shard byte, theirs Summary) {
 
 func (r *Replica) letGo(shard byte) {
 	var keys [][]byte
-	r.scanShard(shard, func(key, value []byte) {
+	for key, value := range within(r.config.Disk.Scan, []byte{shard}, nil, nil) {
 		r.change(key, value, nil)
-		keys = append(keys, slices.Clone(key))
-	})
+		if keys = append(keys, slices.Clone(key)); len(keys) == changesAtOnce {
+			r.config.Disk.Delete(keys)
+			keys = nil
+		}
+	}
 	r.config.Disk.Delete(keys)
 	s := &r.shards[shard]
 	s.sums, s.leaving = sums{}, leaving{}

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"crypto/sha256"
-	"hash/crc32"
 	"hash/maphash"
 )
 
@@ -37,12 +36,65 @@ func (r *Replica) Has(key []byte, d Digest) bool {
 	return true
 }
 
-// stems is a Bloom filter of one bucket. With 300 records, as among five million at one of 12 auditors, it still knows four in five others to be absent.
-type stems [16]uint64
+// A stem is a hash of the start of a key.
+type stem uint64
 
-func (r *Replica) bitsOf(key []byte) (word uint32, mask uint64) {
-	hash := crc32.ChecksumIEEE(key[:min(len(key), r.config.Stem)])
-	return hash >> 12 % uint32(len(stems{})), 1<<(hash%64) | 1<<(hash>>6%64)
+func (r *Replica) stemOf(key []byte) stem {
+	return stem(maphash.Bytes(r.seed, key[:min(len(key), r.config.Stem)]))
+}
+
+// stems is a Bloom filter of one bucket. It cannot grow or forget, so it is made anew once its room is used up.
+type stems struct {
+	words []uint64
+	room  int
+}
+
+const (
+	// A new filter has stemsPerWord, and so knows 99 of 100 other stems to be absent.
+	stemsPerWord, leastWords = 4, 8
+	// mostWords, or 32 MiB, are divided among the buckets of the shards in use.
+	mostWords = 1 << 22
+)
+
+func (r *Replica) newStems(all []stem) stems {
+	words := max(len(all)/stemsPerWord, leastWords)
+	if words > leastWords {
+		inUse := 1
+		for i := range r.shards {
+			if s := &r.shards[i]; s.held || s.unread || s.whole.count > 0 {
+				inUse++
+			}
+		}
+		words = min(words, mostWords/buckets/inUse)
+	}
+	s := stems{words: make([]uint64, words), room: 2 * max(len(all), stemsPerWord*leastWords)}
+	for _, one := range all {
+		s.add(one)
+	}
+	return s
+}
+
+func (s *stems) bitsOf(one stem) (word *uint64, mask uint64) {
+	return &s.words[uint64(one>>18)%uint64(len(s.words))], 1<<(one%64) | 1<<(one>>6%64) | 1<<(one>>12%64)
+}
+
+func (s *stems) mayHave(one stem) bool {
+	word, mask := s.bitsOf(one)
+	return *word&mask == mask
+}
+
+func (s *stems) add(one stem) {
+	if word, mask := s.bitsOf(one); *word&mask != mask {
+		*word |= mask
+		s.room--
+	}
+}
+
+// renewStems is for a key whose listing is on the disk.
+func (r *Replica) renewStems(key []byte) {
+	if s := &r.shards[key[0]]; s.buckets[key[1]].stems.room <= 0 {
+		s.buckets[key[1]], _ = r.readBucket(key[0], key[1])
+	}
 }
 
 // MayHave is false only if no record has the stem of a key.
@@ -51,8 +103,7 @@ func (r *Replica) MayHave(key []byte) bool {
 		return false
 	}
 	s := &r.shards[key[0]]
-	word, mask := r.bitsOf(key)
-	return s.unread || s.buckets[key[1]] != nil && s.buckets[key[1]].stems[word]&mask == mask
+	return s.unread || s.buckets[key[1]] != nil && s.buckets[key[1]].stems.mayHave(r.stemOf(key))
 }
 
 func (r *Replica) get(key []byte) (value []byte, held bool) {

@@ -38,7 +38,10 @@ type Disk interface {
 	Get(key []byte) (value []byte, held bool)
 	// Scan visits the keys from lo on, in order, until visit returns false. The slices are valid only during a visit.
 	Scan(lo []byte, visit func(key, value []byte) bool)
-	Write(records []Record)
+	// ScanListings is Scan for the listings, which have the keys of their records.
+	ScanListings(lo []byte, visit func(key, value []byte) bool)
+	// Write and Delete change records and their listings together. A visit may call them.
+	Write(records, listings []Record)
 	Delete(keys [][]byte)
 	Mark() Mark
 	SetMark(m Mark)

@@ -214,12 +214,14 @@ func (r *Replica) Peers() (names []string) {
 func (r *Replica) Put(offers []Offer) { r.put(offers, false) }
 
 func (r *Replica) put(offers []Offer, pulled bool) {
-	writes, latest := []Record(nil), map[string][]byte{}
+	var writes, listings []Record
+	latest := map[string][]byte{}
 	for i := range offers {
 		o := &offers[i]
 		if o.checkKey(); o.Err != nil {
 			continue
 		}
+		r.read(o.Key[0])
 		own, held := latest[string(o.Key)]
 		if !held {
 			own, held = r.get(o.Key)
@@ -238,21 +240,27 @@ func (r *Replica) put(offers []Offer, pulled bool) {
 		default:
 			own, o.IsNew = nil, true
 		}
-		r.change(o.Key, own, o.Value)
+		listings = append(listings, r.change(o.Key, own, o.Value).under(o.Key))
 		writes, latest[string(o.Key)], o.Gained = append(writes, o.Record), o.Value, true
 	}
 	if len(writes) > 0 {
-		r.config.Disk.Write(writes)
+		r.config.Disk.Write(writes, listings)
+	}
+	for _, written := range writes {
+		r.renewStems(written.Key)
 	}
 }
 
 // Drop deletes records that the node, by its own knowledge, can do without. It spares those that have changed.
 func (r *Replica) Drop(records []Record) {
 	var keys [][]byte
+	dropped := map[string]bool{}
 	for _, record := range records {
-		if r.isListed(record) {
-			r.change(record.Key, record.Value, nil)
-			keys = append(keys, record.Key)
+		r.read(record.Key[0])
+		own, held := r.get(record.Key)
+		if held && !dropped[string(record.Key)] && r.listingOf(record.Key, own) == r.listingOf(record.Key, record.Value) {
+			r.change(record.Key, own, nil)
+			keys, dropped[string(record.Key)] = append(keys, record.Key), true
 		}
 	}
 	r.config.Disk.Delete(keys)

@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"iter"
 	"maps"
 	"slices"
 	"strings"
@@ -46,27 +47,42 @@ func verify(r *Replica, records []Record) (offers []Offer) {
 }
 
 type mapDisk struct {
-	facts map[string]byte
-	mark  Mark
-	uses  int
-	read  int // records
+	facts    map[string]byte
+	listings map[string][]byte
+	keys     []string // in order
+	mark     Mark
+	uses     int
+	read     int // records
 }
 
 func (d *mapDisk) Get(key []byte) ([]byte, bool) {
 	facts, held := d.facts[string(key)]
+	if held {
+		d.read++
+	}
 	return record("", facts).Value, held
 }
 
-func (d *mapDisk) Scan(lo []byte, visit func(key, value []byte) bool) {
+// keysFrom allows changes during a visit.
+func (d *mapDisk) keysFrom(lo []byte) iter.Seq[string] {
 	d.uses++
-	var keys []string
-	for key := range d.facts {
-		if key >= string(lo) {
-			keys = append(keys, key)
+	return func(yield func(string) bool) {
+		for next := string(lo); ; {
+			at, _ := slices.BinarySearch(d.keys, next)
+			if at == len(d.keys) {
+				return
+			}
+			key := d.keys[at]
+			if !yield(key) {
+				return
+			}
+			next = key + "\x00"
 		}
 	}
-	slices.Sort(keys)
-	for _, key := range keys {
+}
+
+func (d *mapDisk) Scan(lo []byte, visit func(key, value []byte) bool) {
+	for key := range d.keysFrom(lo) {
 		d.read++
 		if r := record(key, d.facts[key]); !visit(r.Key, r.Value) {
 			return
@@ -74,23 +90,43 @@ func (d *mapDisk) Scan(lo []byte, visit func(key, value []byte) bool) {
 	}
 }
 
-func (d *mapDisk) Write(records []Record) {
+func (d *mapDisk) ScanListings(lo []byte, visit func(key, value []byte) bool) {
+	for key := range d.keysFrom(lo) {
+		if listing, listed := d.listings[key]; listed && !visit([]byte(key), listing) {
+			return
+		}
+	}
+}
+
+func (d *mapDisk) Write(records, listings []Record) {
 	for _, r := range records {
 		d.facts[string(r.Key)] = r.Value[0]
+		if at, found := slices.BinarySearch(d.keys, string(r.Key)); !found {
+			d.keys = slices.Insert(d.keys, at, string(r.Key))
+		}
+	}
+	for _, l := range listings {
+		d.listings[string(l.Key)] = l.Value
 	}
 }
 
 func (d *mapDisk) Delete(keys [][]byte) {
 	for _, key := range keys {
+		if at, found := slices.BinarySearch(d.keys, string(key)); found {
+			d.keys = slices.Delete(d.keys, at, at+1)
+		}
 		delete(d.facts, string(key))
+		delete(d.listings, string(key))
 	}
 }
 
 func (d *mapDisk) Mark() Mark     { return d.mark }
 func (d *mapDisk) SetMark(m Mark) { d.mark, d.uses = m, d.uses+1 }
 
-func emptyDisk() *mapDisk          { return &mapDisk{facts: map[string]byte{}} }
-func (d *mapDisk) clone() *mapDisk { return &mapDisk{facts: maps.Clone(d.facts), mark: d.mark} }
+func emptyDisk() *mapDisk { return &mapDisk{facts: map[string]byte{}, listings: map[string][]byte{}} }
+func (d *mapDisk) clone() *mapDisk {
+	return &mapDisk{facts: maps.Clone(d.facts), listings: maps.Clone(d.listings), keys: slices.Clone(d.keys), mark: d.mark}
+}
 
 type node struct {
 	*Replica
@@ -118,7 +154,7 @@ func (w *world) start(name string, disk *mapDisk, edition Edition) {
 	w.lives += 1 << 32
 	rules := &factRules{}
 	w.nodes[name] = node{New(Config{Self: name, Rules: rules, Disk: disk, Life: w.lives, Remembered: 8, Stem: 4}, edition), disk, rules}
-	w.nodes[name].limits = limits{pageBytes: 12, maxHave: 4, longestGap: 1, longestRun: 3}
+	w.nodes[name].limits = limits{pageBytes: 12, maxHave: 4}
 }
 
 // sign makes an edition in which a shard has other holders.

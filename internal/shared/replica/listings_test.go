@@ -1,0 +1,107 @@
+package replica
+
+import (
+	"encoding/binary"
+	"maps"
+	"math/rand/v2"
+	"runtime"
+	"testing"
+
+	"keelstone.example/treepollen/internal/machine/must"
+)
+
+func TestAStartReadsNoRecordsOnceTheyAreListed(t *testing.T) {
+	w := newWorld(0, "a1")
+	w.assign("a1")
+	w.fill("a1", 500)
+	disk, want := w.nodes["a1"].disk, w.nodes["a1"].digest(0)
+	disk.read = 0
+	w.start("a1", disk, w.edition)
+	if got := w.nodes["a1"].digest(0); got != want || disk.read > 2 {
+		t.Errorf("it read %d records, and has the digest %x for %x", disk.read, got, want)
+	}
+}
+
+// failingDisk stops the node at its second write.
+type failingDisk struct {
+	*mapDisk
+	writes int
+}
+
+func (d *failingDisk) Write(records, listings []Record) {
+	if d.writes++; d.writes == 2 {
+		runtime.Goexit()
+	}
+	d.mapDisk.Write(records, listings)
+}
+
+func TestAnEarlierReleasesDiskGetsItsListingsDespiteACrash(t *testing.T) {
+	w := newWorld(0, "a1")
+	w.assign("a1")
+	w.fill("a1", 2*changesAtOnce+5)
+	whole, want := w.nodes["a1"].disk, w.nodes["a1"].digest(0)
+	disk, crashed := whole.clone(), make(chan struct{})
+	clear(disk.listings)
+	go func() {
+		defer close(crashed)
+		New(Config{Self: "a1", Rules: &factRules{}, Disk: &failingDisk{mapDisk: disk}}, w.edition).Prepare()
+	}()
+	<-crashed
+	if len(disk.listings) != changesAtOnce {
+		t.Fatalf("the crash left %d listings", len(disk.listings))
+	}
+	w.start("a1", disk, w.edition)
+	if w.nodes["a1"].digest(0) != want || !maps.EqualFunc(disk.listings, whole.listings, func(a, b []byte) bool { return string(a) == string(b) }) {
+		t.Errorf("it has %d listings for %d records, or wrong ones", len(disk.listings), len(disk.facts))
+	}
+}
+
+func TestAWriteBeforeTheListingsHidesNoRecord(t *testing.T) {
+	w := newWorld(0, "a1", "a2")
+	w.assign("a1", "a2")
+	w.fill("a1", 20)
+	disk := w.nodes["a1"].disk
+	clear(disk.listings)
+	w.start("a1", disk, w.edition)
+	must.Do(w.put("a1", record("\x00\x00", 1)))
+	w.start("a1", disk, w.edition)
+	if w.pull("a2", "a1"); len(w.nodes["a2"].disk.facts) != 21 {
+		t.Errorf("a peer got %d records", len(w.nodes["a2"].disk.facts))
+	}
+}
+
+func TestAFilterKeepsUpWithItsBucket(t *testing.T) {
+	const stored = 5000
+	w, random := newWorld(0, "a1"), rand.New(rand.NewPCG(1, 2))
+	w.assign("a1")
+	n := w.nodes["a1"]
+	n.config.Stem = 10
+	newKey := func() []byte { return binary.BigEndian.AppendUint64([]byte{0, 7}, random.Uint64()) }
+	for range stored {
+		must.Do(w.put("a1", record(string(newKey()), 1)))
+	}
+	mistaken := 0
+	for key := range n.disk.facts {
+		if !n.MayHave([]byte(key)) {
+			t.Fatalf("it denies the key %x", key)
+		}
+		if n.MayHave(newKey()) {
+			mistaken++
+		}
+	}
+	if mistaken > stored/10 {
+		t.Errorf("%d of %d absent keys need the disk", mistaken, stored)
+	}
+}
+
+func TestTheFiltersOfAllBucketsHaveABound(t *testing.T) {
+	w := newWorld(0, "a1")
+	const shards = 10
+	for shard := range byte(shards) {
+		w.sign(shard, "a1")
+	}
+	w.nodes["a1"].SetEdition(w.edition)
+	if words := len(w.nodes["a1"].newStems(make([]stem, 1<<20)).words); words*buckets*shards > mostWords {
+		t.Errorf("a bucket with a million stems has %d words", words)
+	}
+}
