@@ -165,6 +165,7 @@ type pace struct {
 	lease time.Duration
 	leave time.Duration // The lease of a relay that has stopped cleanly.
 	epoch time.Duration // Between resealings.
+	dummy time.Duration // The mean time between empty parcels.
 	step  time.Duration // The least time between two rounds of anything.
 }
 
@@ -174,13 +175,14 @@ func paceOf(env host.Env) pace {
 		lease: lease,
 		leave: max(lease, min(10*lease, 2*time.Minute)),
 		// An epoch costs a sync at every custodian, and a renewal none. So a short lease shortens it less.
-		epoch: max(lease/6, min(lease/2, 10*time.Second)),
+		epoch: max(lease/6, min(lease*2/3, 10*time.Second)),
+		dummy: max(lease, min(3*lease, time.Minute)),
 		step:  min(max(lease/60, 10*time.Millisecond), time.Second),
 	}
 }
 
 // renewal is the time between two calls that renew a lease.
-func (p pace) renewal() time.Duration { return min(p.lease/4, p.epoch/2) }
+func (p pace) renewal() time.Duration { return p.epoch / 2 }
 
 // diskShare is the most that one owner may store at this custodian. The owners
 // that normally use it get half of its disk budget between them.

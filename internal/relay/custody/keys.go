@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/shared/directory"
 )
 
@@ -67,14 +68,25 @@ func (o *owner) newKey(ctx context.Context, d *directory.Directory, reseal, onBe
 	return k
 }
 
-// takeKey returns the current key with one more use, or else a new one. An epoch makes a new one unless
-// it was hurried, and clients' parcels change to that once it is shared.
+// changeKeys shares a new key halfway between two epochs. Parcels change to it once it is shared.
+func (o *owner) changeKeys(ctx context.Context) {
+	for clock.Sleep(ctx, clock.UntilPhase(paceOf(o.env).epoch, paceOf(o.env).renewal())) {
+		o.making.Lock()
+		k := o.newKey(ctx, o.env.Directory.Get(), true, true)
+		o.making.Unlock()
+		o.mu.Lock()
+		o.letGo(k)
+		o.mu.Unlock()
+	}
+}
+
+// takeKey returns the current key with one more use, or else a new one. An epoch takes only a young one.
 func (o *owner) takeKey(ctx context.Context, reseal, onBeat bool) *epochKey {
 	o.making.Lock()
 	defer o.making.Unlock()
 	d := o.env.Directory.Get()
 	o.mu.Lock()
-	if k := o.current; o.isFit(k, d) && (!reseal || k.reached == durable && time.Since(k.madeAt) < paceOf(o.env).epoch/2) {
+	if k := o.current; o.isFit(k, d) && (!reseal || k.reached == durable && time.Since(k.madeAt) < paceOf(o.env).epoch*2/3) {
 		defer o.mu.Unlock()
 		k.uses++
 		return k
@@ -94,7 +106,7 @@ func (o *owner) isFit(k *epochKey, d *directory.Directory) bool {
 	}
 	// The monotonic clock stands still while the machine sleeps.
 	age := max(time.Since(k.madeAt), time.Since(k.madeAt.Round(0)))
-	return k.reached == durable && age < paceOf(o.env).lease*3/4 && o.stands(&k.placed)
+	return k.reached == durable && age < paceOf(o.env).lease*5/6 && o.stands(&k.placed)
 }
 
 // makeCurrent needs o.mu.

@@ -16,7 +16,7 @@ func TestTheLargestHonestMessagesArrive(t *testing.T) {
 	peertest.Carries(t, Reveal, RevealRequest{Name: owner, Keys: names}, RevealReply{Shares: make([]KeyShare, maxParcels)})
 	peertest.Carries(t, Lacks, Names{names}, Names{names})
 	largest := make([]byte, 2*maxContents)
-	peertest.Carries(t, Store, StoreRequest{Parcel: largest}, StoreReply{})
+	peertest.Carries(t, Store, StoreRequest{Parcel: largest, Lease: &LeaseRequest{Free: make([]Name, maxFreed)}}, StoreReply{Lease: &LeaseReply{Held: names, Keys: names}})
 	peertest.Carries(t, GiveBack, Piece{Owner: owner, Custodian: owner, Data: largest}, PieceReply{})
 	for _, parcel := range [][]byte{make([]byte, 64), largest} {
 		count := maxTransfer/len(parcel) + 1

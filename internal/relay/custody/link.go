@@ -5,18 +5,13 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
-	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/shared/directory"
 )
-
-// leaveTimeout bounds how long a silent custodian delays a clean stop.
-const leaveTimeout = time.Second
 
 var errNotOwner = errors.New("custody: not a relay of this directory with that key")
 
@@ -26,6 +21,8 @@ type link struct {
 	peers *peer.Table
 	renew clock.Signal
 	asked chan struct{} // Closed after the first attempt to recover from it.
+	// renewals has one while it waits to be taken along.
+	renewals chan renewal
 
 	holds      []Name    // Its last report, and what it has confirmed since.
 	lacked     []Name    // The parcels that the report had and this relay did not.
@@ -97,7 +94,7 @@ func (o *owner) hurry(l *link) {
 func (o *owner) linkTo(name string) *link {
 	l := o.links[name]
 	if l == nil {
-		l = &link{name: name, peers: o.env.Peers, renew: clock.NewSignal(), asked: make(chan struct{})}
+		l = &link{name: name, peers: o.env.Peers, renew: clock.NewSignal(), asked: make(chan struct{}), renewals: make(chan renewal)}
 		o.links[name] = l
 		if o.startLink != nil {
 			o.startLink(l)
@@ -163,46 +160,6 @@ func (o *owner) serveRemind(_ context.Context, from string, request RemindReques
 	return reply, nil
 }
 
-// tend keeps up the lease with one custodian for as long as it is of use.
-func (o *owner) tend(ctx context.Context, l *link) {
-	failures := 0
-	for first := true; ; first = false {
-		err := o.renewLease(ctx, l)
-		o.startRecovery(ctx, l, first)
-		if failures++; err == nil {
-			failures = 0
-		}
-		if o.dropIfUseless(l) || !o.awaitRenewal(ctx, l, failures) {
-			return
-		}
-	}
-}
-
-// awaitRenewal waits for a beat that all relays share, so that an idle one seldom wakes.
-// Renewals come just after the parcels of that beat, and a parcel or share stands in for every other one.
-func (o *owner) awaitRenewal(ctx context.Context, l *link, failures int) bool {
-	pace := paceOf(o.env)
-	earliest, wait := time.Now().Add(pace.step), clock.UntilPhase(pace.renewal(), beat)
-	if failures > 0 {
-		wait = min(wait, pace.step<<min(failures-1, 16))
-	}
-	select {
-	case <-l.renew:
-	case <-ctx.Done():
-	case <-time.After(wait):
-		if failures == 0 && o.isJustRenewed(l) {
-			l.renew.Wait(ctx, clock.UntilPhase(pace.renewal(), beat))
-		}
-	}
-	return clock.Sleep(ctx, time.Until(earliest))
-}
-
-func (o *owner) isJustRenewed(l *link) bool {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	return time.Since(l.storedAt) < 2*beat && len(l.lacked) == 0
-}
-
 // dropIfUseless forgets a far custodian that holds nothing or has long been down.
 // If it does hold something, it will send a reminder.
 func (o *owner) dropIfUseless(l *link) bool {
@@ -217,85 +174,4 @@ func (o *owner) dropIfUseless(l *link) bool {
 	}
 	delete(o.links, l.name)
 	return true
-}
-
-// maxFreed is as long as a list in a message may be.
-const maxFreed = 2 * maxParcels
-
-// renewLease frees what is retired, and notes the names that the custodian
-// reports and this relay does not know.
-func (o *owner) renewLease(ctx context.Context, l *link) error {
-	request := LeaseRequest{Owner: ownerKeyOf(o.env.Key)}
-	o.mu.Lock()
-	request.Stalled = o.isStalled(l) || l.reportAt.IsZero() // Its reports may be lost, and name what this relay lacks.
-	request.Free = o.spentKeys(l.formerKeys)
-	began, known := time.Now(), len(l.holds)
-	for _, name := range l.holds {
-		if o.retired.has(name) {
-			request.Free = append(request.Free, name)
-		}
-	}
-	o.mu.Unlock()
-	request.Free = firstOf(request.Free, maxFreed) // The reply names the rest again.
-
-	done := l.peers.Ask(l.name)
-	reply, err := call(ctx, o.env, callTimeout, Lease, l.name, request)
-	done(err)
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	if err != nil {
-		o.markDown(l, err)
-		return err
-	}
-	o.markUp(l)
-	l.answeredAt = time.Now()
-	l.noteWayOut(reply.HasWayOut)
-	held := firstOf(slices.Concat(reply.Held, reply.Keys), maxParcels)
-	if o.looksNew(l, held) {
-		l.lostAt = time.Now()
-	}
-	l.holds = slices.Concat(held, l.holds[known:])
-	reported := setOf(held)
-	o.strikeMissing(l, reported, began)
-	if l.reportAt.IsZero() && o.isAmong(o.sizes().Custodians, l) && slices.ContainsFunc(reply.Held, func(name Name) bool { return !o.knows(name) }) {
-		o.caughtUp = false // However late a custodian's first report comes, it is part of the recovery.
-	}
-	l.reportAt, l.needed = began, o.needsMoreThan(reported, o.isAmong(o.sizes().Custodians, l))
-	l.lacked = slices.DeleteFunc(firstOf(reply.Held, maxParcels), o.knows)
-	l.formerKeys = slices.DeleteFunc(firstOf(reply.Keys, maxParcels), o.knows)
-	return nil
-}
-
-// takeLeave asks for the longer lease of a relay that stops cleanly, so that a
-// restart or an upgrade shows its heads to no heir.
-func (o *owner) takeLeave(ctx context.Context) {
-	o.mu.Lock()
-	custodians := slices.Collect(maps.Keys(o.links))
-	o.mu.Unlock()
-	var asking sync.WaitGroup
-	for _, name := range custodians {
-		asking.Go(func() { // One that does not hear it counts the usual lease.
-			_, _ = call(context.WithoutCancel(ctx), o.env, leaveTimeout, Lease, name, LeaseRequest{Owner: ownerKeyOf(o.env.Key), Leaving: true, Stalled: true})
-		})
-	}
-	asking.Wait()
-}
-
-// strikeMissing stops counting the copies and shares that a relay confirmed before it
-// made a report that lacks them. It needs o.mu.
-func (o *owner) strikeMissing(l *link, reported map[Name]bool, began time.Time) {
-	strike := func(p *placed) {
-		for slot, h := range p.holders {
-			if h.name == l.name && h.since.Before(began) && !reported[p.name] {
-				p.holders[slot], l.lostAt = holder{}, time.Now()
-				o.hurry(l)
-			}
-		}
-	}
-	for _, r := range o.records {
-		strike(&r.placed)
-	}
-	for _, k := range o.keys {
-		strike(&k.placed)
-	}
 }

@@ -51,12 +51,16 @@ type StoreRequest struct {
 	OnBeat bool `cbor:",omitempty"`
 	// Layout is the one that the parcel is sealed for. The owner may have an edition before the relay does.
 	Layout layout
+	// Lease is a renewal that was due, and so needs no call of its own.
+	Lease *LeaseRequest `cbor:",omitempty"`
 }
 
 // StoreReply says that the parcel and the share are synced.
 type StoreReply struct {
 	// Forfeit is set if the call did not renew the lease, so that the share may be given out at once.
 	Forfeit bool `cbor:",omitempty"`
+	// Lease answers the request's.
+	Lease *LeaseReply `cbor:",omitempty"`
 }
 
 // LeaseRequest renews a lease and frees parcels and keys.

@@ -17,9 +17,6 @@ import (
 	"keelstone.example/treepollen/internal/shared/directory"
 )
 
-// dummyEpochs is the mean time between empty parcels.
-const dummyEpochs = 6
-
 // owner answers for this relay's own pending heads.
 type owner struct {
 	env      host.Env
@@ -134,6 +131,7 @@ func (o *owner) run(ctx context.Context) {
 	defer o.setStartLink(nil)
 
 	o.tasks.Go(func() { o.groups.run(ctx, o.delays.usual, func(l *load) error { return o.commit(ctx, l) }) })
+	o.tasks.Go(func() { o.changeKeys(ctx) })
 	o.tasks.Go(func() { o.sendDummies(ctx) })
 	o.tasks.Go(func() { o.offerAgain(ctx) })
 	o.tasks.Go(func() { o.followDirectory(ctx) })
@@ -188,7 +186,7 @@ func (o *owner) commit(ctx context.Context, l *load) error {
 // sendDummies seals an empty parcel now and then, at random, so that a
 // parcel is no proof of a new head.
 func (o *owner) sendDummies(ctx context.Context) {
-	for clock.Sleep(ctx, time.Duration(rand.ExpFloat64()*float64(dummyEpochs*paceOf(o.env).epoch))) {
+	for clock.Sleep(ctx, time.Duration(rand.ExpFloat64()*float64(paceOf(o.env).dummy))) {
 		if o.hooks.Dummy != nil && rand.IntN(2) == 0 {
 			o.hooks.Dummy()
 		}

@@ -318,6 +318,8 @@ func (p *placement) offer(ctx context.Context, slot int) {
 	onBeat := p.onBeat && time.Since(p.began) < linger
 	p.tasks.Go(func() {
 		request := StoreRequest{Parcel: p.parcel.raw, Share: share, Reseal: p.reseal, OnBeat: onBeat, Layout: p.layout}
+		renewal := l.takeRenewal()
+		request.Lease = renewal.request
 		sent, done := time.Now(), l.peers.Ask(l.name)
 		overdue := time.AfterFunc(p.timeLeft(), func() { p.noteOverdue(l) })
 		reply, err := call(ctx, p.env, longestReseal, Store, l.name, request) // A late copy counts, and shows the pace.
@@ -328,6 +330,7 @@ func (p *placement) offer(ctx context.Context, slot int) {
 			p.noteDelay(slot, time.Since(sent))
 		}
 		p.stored(l, slot, reply, err)
+		renewal.answer(reply.Lease)
 		p.answers <- answer{slot, l, err}
 	})
 }

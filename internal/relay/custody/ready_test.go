@@ -489,6 +489,12 @@ func TestAnOwnerThatFreesNothingHoldsAnEditionUpForALease(t *testing.T) {
 			}
 			return custodian.vault.serveLease(ctx, from, request)
 		})
+		Store.Handle(custodian.env.Mux, func(ctx context.Context, from string, request StoreRequest) (StoreReply, error) {
+			if from == first && request.Lease != nil {
+				request.Lease.Free = nil
+			}
+			return custodian.vault.serveStore(ctx, from, request)
+		})
 		w.sign(change{removed: w.ring(first)[7:]})
 		time.Sleep(shortLease * 3 / 4)
 		w.checkWaitsFor(custodian.env.Self, first)

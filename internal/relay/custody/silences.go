@@ -22,12 +22,12 @@ func (v *vault) loadSilences() {
 
 func (p pace) keptSilence() time.Duration { return p.lease * 2 / 3 }
 
-// saveSilences writes only when one passes a sixth of a lease, from the second on.
+// saveSilences writes only when one passes a sixth of a lease, once a renewal is overdue.
 func (v *vault) saveSilences() {
 	pace, silences := paceOf(v.env), map[OwnerKey]time.Duration{}
 	v.mu.Lock()
 	for t, a := range v.accounts {
-		if a.silence >= pace.lease/3 && v.isListed(t) {
+		if a.silence >= pace.lease*3/8 && v.isListed(t) {
 			silences[t.key] = min(a.silence.Truncate(pace.lease/6), pace.keptSilence())
 		}
 	}

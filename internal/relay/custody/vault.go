@@ -237,6 +237,13 @@ func (v *vault) serveStore(ctx context.Context, from string, request StoreReques
 	if err != nil || request.Share != (Share{}) && !p.fits(request.Share) {
 		return reply, errMalformed
 	}
+	if request.Lease != nil {
+		report, err := v.serveLease(ctx, from, *request.Lease)
+		if err != nil {
+			return reply, err
+		}
+		reply.Lease = &report
+	}
 	err = v.keep(ctx, func() (*account, error) {
 		a, err := v.renew(tenant{from, p.owner})
 		if reply.Forfeit = err == nil && v.isForfeit(a); reply.Forfeit && !request.Reseal { // A client's heads would go straight to the heirs.
