@@ -55,10 +55,11 @@ func (l *link) noteLate() {
 	l.peers.Late(l.name)
 }
 
-// markDown has the custodian's copies replaced, unless it is only slow. It needs o.mu.
+// markDown has the custodian's copies replaced, unless it is only slow. That may move a whole backlog, so
+// it must have been silent for longer than a parcel waits. It needs o.mu.
 func (o *owner) markDown(l *link, err error) {
 	l.downSince, l.lateAt = cmp.Or(l.downSince, time.Now()), time.Now()
-	if !l.gone && (!peer.IsTimeout(err) || l.peers.State(l.name) == peer.Gone) {
+	if !l.gone && (!peer.IsTimeout(err) || l.peers.Silence(l.name) >= longestReseal) {
 		l.gone = true
 		if len(l.holds) > 0 {
 			o.hurry(l)
