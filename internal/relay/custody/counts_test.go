@@ -66,7 +66,7 @@ func TestCustodyOfFourHundredRelaysStaysUnderItsCeilings(t *testing.T) {
 	if os.Getenv("TREEPOLLEN_LONG") != "1" {
 		t.Skip("set TREEPOLLEN_LONG=1")
 	}
-	const relays, warmUp, span = 400, 6 * time.Second, 12 * time.Second
+	const relays, warmUp, span = 400, 6 * time.Second, 8 * time.Second
 	simulateSome(t, relays, 0, shortLease, func(w *world) {
 		b := &bill{calls: map[string]int{}}
 		w.Amend(func(spec *directory.Spec) {

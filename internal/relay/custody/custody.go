@@ -174,8 +174,8 @@ func paceOf(env host.Env) pace {
 	return pace{
 		lease: lease,
 		leave: max(lease, min(10*lease, 2*time.Minute)),
-		// An epoch costs a sync at every custodian, and a renewal none. So a short lease shortens it less.
-		epoch: max(lease/6, min(lease*2/3, 10*time.Second)),
+		// An epoch is two renewals. It costs syncs at every custodian, so a short lease shortens it less.
+		epoch: 2 * max(lease/12, min(lease/3, 5*time.Second)),
 		dummy: max(lease, min(3*lease, time.Minute)),
 		step:  min(max(lease/60, 10*time.Millisecond), time.Second),
 	}
