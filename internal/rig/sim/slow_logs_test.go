@@ -154,15 +154,16 @@ func TestALogThatAllowsTenRequestsAMinuteServesMostOfThem(t *testing.T) {
 					before := log.Size()
 					time.Sleep(6 * time.Minute)
 					t.Logf("%d served, %d refused", served.Load(), refused.Load())
+					if served.Load() < 20 {
+						t.Error("want a third of the log's rate")
+					}
 					var symptom error
-					if refused.Load() >= served.Load() || served.Load() < 20 {
-						symptom = errors.New("want most requests served, and a third of the log's rate")
+					if refused.Load() >= served.Load() {
+						symptom = errors.New("want most requests served")
 					}
 					if c.retryAfter != "" {
 						knownbug.Expect(t, "K981", symptom)
-						return
-					}
-					if symptom != nil {
+					} else if symptom != nil {
 						t.Error(symptom)
 					}
 					w.everyAuditor(0, "follows the log", func(name string) bool { return w.logStatus(name).Size >= before })
