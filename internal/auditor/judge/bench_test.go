@@ -60,8 +60,8 @@ func threeHomes(b *testing.B, count int, apart int64) (first *Judge, notes [][]b
 	for _, i := range rand.New(rand.NewPCG(1, 1)).Perm(count) {
 		size := 1 + int64(i)*apart
 		notes = append(notes, log.Sign(size).Note)
-		must.Get(canner.FullTile(b.Context(), 0, size>>8))
-		must.Get(canner.FullTile(b.Context(), 1, size>>16))
+		must.Do(canner.FullTile(b.Context(), 0, size>>8, new([source.TileBytes]byte)))
+		must.Do(canner.FullTile(b.Context(), 1, size>>16, new([source.TileBytes]byte)))
 	}
 	for _, node := range c.Directory().Auditors() {
 		disk := must.Get(kv.OpenDisk(b.TempDir(), slog.New(slog.DiscardHandler), kv.WithLargeCache(true)))

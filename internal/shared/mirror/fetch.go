@@ -115,15 +115,16 @@ type fetcher func(context.Context, place) (patch, error)
 func (m *Mirror) fetchTile(client *source.Source) fetcher {
 	began := m.began
 	return func(ctx context.Context, at place) (patch, error) {
-		data, err := client.FullTile(ctx, at.level, at.index)
-		if err != nil {
+		t, _ := flatTiles.Get().(*flatTile)
+		defer flatTiles.Put(t)
+		if err := client.FullTile(ctx, at.level, at.index, (*[source.TileBytes]byte)(t.slots())); err != nil {
 			return patch{}, err
 		}
 		if at.level < spooledLevels && at.entries().Hi <= began {
-			m.set.spool.put(m.shelf.log, at, data)
+			m.set.spool.put(m.shelf.log, at, t.slots())
 			return patch{}, nil
 		}
-		return patch{tiles: map[place]*tile{at: slotsTile(data)}}, nil
+		return patch{tiles: map[place]*tile{at: slotsTile(t.slots())}}, nil
 	}
 }
 

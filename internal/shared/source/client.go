@@ -90,6 +90,7 @@ func (t *transport) poolFor(key poolKey) *pool {
 		IdleConnTimeout:        90 * time.Second,
 		TLSHandshakeTimeout:    10 * time.Second,
 		MaxResponseHeaderBytes: 32 << 10,
+		ReadBufferSize:         TileBytes + 1<<10, // A tile and its header take one read.
 		HTTP2:                  &http.HTTP2Config{SendPingTimeout: requestTimeout},
 	}}
 	if key.isChecked {

@@ -48,7 +48,7 @@ func (s *Source) Latest(ctx context.Context, logs *head.Logs) (latest head.Head,
 		if latest.LogID() != s.log.ID() {
 			return fmt.Errorf("the head is of another log, %q", latest.Origin())
 		}
-		s.last.Store(&poll{a.body, conditionsOf(a.header), logs, latest})
+		s.last.Store(&poll{bytes.Clone(a.body), conditionsOf(a.header), logs, latest})
 		return nil
 	})
 	if err != nil {
@@ -62,7 +62,7 @@ func (s *Source) Latest(ctx context.Context, logs *head.Logs) (latest head.Head,
 func (s *Source) ReadLatest(ctx context.Context, read func(body []byte) error) error {
 	path, _ := latestRoute(s.log, nil)
 	return s.server.get(Urgent(ctx), request{path: path, limit: head.MaxRawSize, isPoll: true}, func(a answer) error {
-		return read(a.body)
+		return read(bytes.Clone(a.body))
 	})
 }
 

@@ -224,7 +224,7 @@ func TestATransferEndsOnlyIfItMakesNextToNoProgress(t *testing.T) {
 				return response, nil
 			}))
 			began := time.Now()
-			if _, err := s.FullTile(t.Context(), 0, 1); (err == nil) != arrives || time.Since(began) > 2*time.Minute {
+			if err := s.FullTile(t.Context(), 0, 1, new([TileBytes]byte)); (err == nil) != arrives || time.Since(began) > 2*time.Minute {
 				t.Errorf("at %d bytes a second: %v after %v", bytesASecond, err, time.Since(began))
 			}
 		})

@@ -23,8 +23,6 @@ const (
 	hashesTimeout = time.Minute
 	// callLimit ends a call that a log draws out with answers that lead nowhere. It could else never be reported.
 	callLimit = 5 * time.Minute
-	// tileBytes is the room made at once for a body, if that is longer or of unknown length.
-	tileBytes = 8 << 10
 	// One resource is requested up to attempts times, at doubling distances.
 	attempts   = 6
 	firstRetry = 20 * time.Millisecond
@@ -58,9 +56,14 @@ type request struct {
 	limit      int64 // of the body
 	conditions http.Header
 	isPoll     bool
+	room       *bytes.Buffer // for the body
 }
 
+// bodies has the buffers for answers. Without it, tiles are a fifth of a cold auditor's garbage.
+var bodies = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+
 type answer struct {
+	// body is valid only until the answer has been accepted.
 	body      []byte
 	header    http.Header
 	unchanged bool // since the request's conditions
@@ -85,6 +88,8 @@ func (s *server) getAt(ctx context.Context, r request, accept func(answer) error
 	if r.isPoll {
 		retries = &s.headRetries
 	}
+	r.room, _ = bodies.Get().(*bytes.Buffer)
+	defer bodies.Put(r.room)
 	for attempt := range attempts {
 		if attempt > 0 && (!retries.spend() || !clock.Sleep(ctx, firstRetry<<(attempt-1))) {
 			break
@@ -163,15 +168,16 @@ func (s *server) send(ctx context.Context, r request) (status int, a answer, err
 	if response.StatusCode != http.StatusOK {
 		// The body may be mislabelled, or never come. It is read only to keep the connection reusable.
 		deadline.Reset(time.Second)
-		_, _ = io.CopyN(io.Discard, response.Body, tileBytes)
+		_, _ = io.CopyN(io.Discard, response.Body, TileBytes)
 		return response.StatusCode, answer{header: response.Header}, nil
 	}
-	body := bytes.NewBuffer(make([]byte, 0, min(uint64(response.ContentLength), tileBytes)+bytes.MinRead))
-	_, err = body.ReadFrom(progress{io.LimitReader(response.Body, r.limit+1), func(n int) {
+	r.room.Reset()
+	r.room.Grow(TileBytes + bytes.MinRead)
+	_, err = r.room.ReadFrom(progress{io.LimitReader(response.Body, r.limit+1), func(n int) {
 		patience += time.Duration(n) * requestTimeout / progressBytes
 		deadline.Reset(patience - time.Since(began))
 	}})
-	return response.StatusCode, answer{body: body.Bytes(), header: response.Header}, err
+	return response.StatusCode, answer{body: r.room.Bytes(), header: response.Header}, err
 }
 
 // progress tells of the bytes that are read.

@@ -16,6 +16,8 @@ const (
 	// TileHeight and TileWidth are the shape of a tile in every known log.
 	TileHeight = 8
 	TileWidth  = 1 << TileHeight
+	// TileBytes is the length of a finished tile.
+	TileBytes = TileWidth * tlog.HashSize
 
 	parallelTiles = 4
 )
@@ -53,10 +55,10 @@ func (s *Source) ProofTiles(ctx context.Context, size int64, to head.Tree) (Tile
 	return tiles, err
 }
 
-// FullTile returns the hashes of one finished tile. Unlike everything else from
+// FullTile reads the hashes of one finished tile. Unlike everything else from
 // a Source they are not verified: the caller must know what they add up to.
-func (s *Source) FullTile(ctx context.Context, level int, index int64) ([]byte, error) {
-	return s.fetchTile(Question(ctx), tlog.Tile{H: TileHeight, L: level, N: index, W: TileWidth})
+func (s *Source) FullTile(ctx context.Context, level int, index int64, into *[TileBytes]byte) error {
+	return s.readTile(Question(ctx), tlog.Tile{H: TileHeight, L: level, N: index, W: TileWidth}, into[:])
 }
 
 func (s *Source) linkByTiles(ctx context.Context, size int64, to head.Tree) (link, Tiles, error) {
@@ -155,36 +157,37 @@ func (r *tileReader) SaveTiles(tiles []tlog.Tile, data [][]byte) {
 	}
 }
 
-func (s *Source) fetchTile(ctx context.Context, tile tlog.Tile) (data []byte, err error) {
-	end := (tile.N*TileWidth + int64(tile.W)) << (TileHeight * tile.L)
-	err = s.unlessPruned(tile.L, end, func() (err error) {
-		data, err = s.fetchAnyWidth(ctx, tile)
-		return err
-	})
-	return data, err
+func (s *Source) fetchTile(ctx context.Context, tile tlog.Tile) ([]byte, error) {
+	data := make([]byte, tile.W*tlog.HashSize)
+	return data, s.readTile(ctx, tile, data)
 }
 
-// fetchAnyWidth gets the hashes of tile, if need be by cutting a wider version of it.
-func (s *Source) fetchAnyWidth(ctx context.Context, tile tlog.Tile) (data []byte, missing error) {
+func (s *Source) readTile(ctx context.Context, tile tlog.Tile, into []byte) error {
+	end := (tile.N*TileWidth + int64(tile.W)) << (TileHeight * tile.L)
+	return s.unlessPruned(tile.L, end, func() error { return s.readAnyWidth(ctx, tile, into) })
+}
+
+// readAnyWidth gets the hashes of tile, if need be by cutting a wider version of it.
+func (s *Source) readAnyWidth(ctx context.Context, tile tlog.Tile, into []byte) (missing error) {
 	for _, width := range s.widths(tile) {
 		version := tile
 		version.W = width
-		err := s.server.getHashes(ctx, s.tilePath(version), 2*TileWidth*tlog.HashSize, func(body []byte) error {
+		err := s.server.getHashes(ctx, s.tilePath(version), 2*TileBytes, func(body []byte) error {
 			// Some servers answer at a partial tile's address with the tile as it is now.
-			if len(body) < width*tlog.HashSize || len(body) > TileWidth*tlog.HashSize || len(body)%tlog.HashSize != 0 {
+			if len(body) < width*tlog.HashSize || len(body) > TileBytes || len(body)%tlog.HashSize != 0 {
 				return fmt.Errorf("the tile has %d bytes, not %d", len(body), width*tlog.HashSize)
 			}
-			data = body[:tile.W*tlog.HashSize]
+			copy(into, body)
 			return nil
 		})
 		if !isMissing(err) {
-			return data, err
+			return err
 		}
 		if missing == nil {
 			missing = err
 		}
 	}
-	return nil, missing
+	return missing
 }
 
 // widths lists the versions of tile that a log may have: the tile itself, the
