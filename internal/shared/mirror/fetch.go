@@ -66,15 +66,21 @@ func (m *Mirror) consult(ctx context.Context, tree head.Tree) (Bridge, error) {
 	at, _ := dividing(tree.N)
 	v := m.view.Load()
 	v.lacking(at, v.reader().node) // reads the tiles above, so that the lock seldom waits for the store
-	err = m.land(ctx, m.boardFor(ctx, log, tree), nil)
+	ctx = source.Question(ctx)
+	flights, lent := m.boardFor(ctx, log, tree)
+	err = m.land(ctx, flights, nil)
+	if err == nil && len(lent) > 0 {
+		err = m.land(ctx, m.boardLent(ctx, log, lent), nil)
+	}
 	if b, known := m.BridgeFrom(tree.N); known {
 		return b, nil
 	}
 	return Bridge{}, cmp.Or(err, errMisfit)
 }
 
-// boardFor looks again under the lock, since a flight may have landed meanwhile.
-func (m *Mirror) boardFor(ctx context.Context, log *head.Log, tree head.Tree) []*flight {
+// boardFor looks again under the lock, since a flight may have landed meanwhile. It leaves out a tile that is to be borrowed:
+// that needs the one above to verify it, and would waste its lender's turn if the one below got none.
+func (m *Mirror) boardFor(ctx context.Context, log *head.Log, tree head.Tree) (flights []*flight, lent []place) {
 	client := m.source(log)
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -82,13 +88,34 @@ func (m *Mirror) boardFor(ctx context.Context, log *head.Log, tree head.Tree) []
 	defer r.close()
 	_, cached := m.set.bridges.get(m.view.Load(), tree.N)
 	if _, known := r.hash(span{0, tree.N}); known || cached {
-		return nil
+		return nil, nil
 	}
 	at, _ := dividing(tree.N)
-	if places := m.branch.lacking(at, r.node); source.HasTiles(log) && len(places) > 0 {
-		return m.board(ctx, places, m.fetchTile(client))
+	places := m.branch.lacking(at, r.node)
+	if !source.HasTiles(log) || len(places) == 0 {
+		return m.board(ctx, []place{{linkLevel, tree.N}}, m.fetchLink(client, tree)), nil
 	}
-	return m.board(ctx, []place{{linkLevel, tree.N}}, m.fetchLink(client, tree))
+	if i := slices.IndexFunc(places, m.isLent); i >= 0 && client.IsLimited() {
+		lent = []place{places[i]}
+		places = slices.Delete(places, i, i+1)
+	}
+	return m.board(ctx, places, m.fetchTile(client)), lent
+}
+
+// boardLent gets tiles from their lenders, or else from the log.
+func (m *Mirror) boardLent(ctx context.Context, log *head.Log, places []place) []*flight {
+	client := m.source(log)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	r := m.spoolReader(m.branch)
+	defer r.close()
+	fetch := m.fetchTile(client)
+	return m.board(ctx, slices.DeleteFunc(places, r.load), func(ctx context.Context, at place) (patch, error) {
+		if m.borrow(ctx, at) {
+			return patch{}, nil
+		}
+		return fetch(source.Admitted(ctx), at)
+	})
 }
 
 // fetchLink gets the proof from tree to the tip. One from before the branch began stays out of it, like

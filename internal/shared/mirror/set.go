@@ -52,6 +52,8 @@ type Set struct {
 	// followers and copiers are the peers' shares. They are apart so that a
 	// relay's first hour does not hold up its tips.
 	followers, copiers *peer.Shares
+	// silentLenders has the time at which each auditor last failed to answer for a tile.
+	silentLenders sync.Map
 	// changes wakes the calls that wait for news.
 	changes broadcast
 	// gapped and begun wake the goroutines of Run.
@@ -95,6 +97,7 @@ func NewSet(env host.Env, options Options) *Set {
 		getUnhung.Handle(env.ForAuditors(), s.serveUnhung)
 		listLost.Handle(env.ForAuditors(), s.serveLost)
 		ListCrumbs.Handle(env.ForAuditors(), s.serveCrumbs)
+		borrowTile.Handle(env.ForAuditors(), s.serveTile)
 		askOpinions.Handle(env.ForAuditors(), s.serveOpinions)
 		survey.Handle(env.ForAuditors(), s.serveSurvey)
 		askOutlived.Handle(env.ForAuditors(), s.serveOutlived)

@@ -68,8 +68,8 @@ func newSpool(file host.Scratch, room int64) *spool {
 	return &spool{memory: newRing(nil, passingTiles), disk: newRing(file, room), fetched: recent.Map[uint64, struct{}]{Room: int(room)}}
 }
 
-// put takes the slots of a finished tile, which need not be verified.
-func (s *spool) put(log head.LogID, at place, slots []byte) {
+// put takes the slots of a finished tile, which need not be verified, and returns their root.
+func (s *spool) put(log head.LogID, at place, slots []byte) head.Hash {
 	t, _ := flatTiles.Get().(*flatTile)
 	defer flatTiles.Put(t)
 	t.fill(slots)
@@ -77,6 +77,7 @@ func (s *spool) put(log head.LogID, at place, slots []byte) {
 	if at.level == 0 && s.noteFetch(name) || s.disk.put(name, t) != nil {
 		_ = s.memory.put(name, t) // It never fails.
 	}
+	return name.root
 }
 
 func (s *spool) noteFetch(name tileName) (isFirst bool) {

@@ -56,6 +56,11 @@ func Question(ctx context.Context) context.Context {
 	return context.WithValue(ctx, callKey{}, &call{began: time.Now()})
 }
 
+// Admitted is Question for the rest of one that has had a turn, at this node or another. It waits longer than a new one.
+func Admitted(ctx context.Context) context.Context {
+	return context.WithValue(ctx, callKey{}, &call{began: time.Now(), admitted: true})
+}
+
 func callOf(ctx context.Context) *call {
 	c, _ := ctx.Value(callKey{}).(*call)
 	return cmp.Or(c, &call{})
@@ -273,6 +278,12 @@ func (p *pace) pause(l *lane, now time.Time, pause time.Duration) {
 		pause += p.interval() // the poll gets the first turn
 	}
 	p.others.resume = later(p.others.resume, now.Add(min(pause, maxQuestionPause)))
+}
+
+func (p *pace) hasLimit() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.limited(time.Now())
 }
 
 func (p *pace) pausedUntil() time.Time {

@@ -93,6 +93,9 @@ func (s *Source) Waiting() time.Duration {
 	return time.Since(last)
 }
 
+// IsLimited reports whether the log has lately refused requests, so that they now wait for turns.
+func (s *Source) IsLimited() bool { return s.server.inUse().pace.hasLimit() }
+
 // PollGap is the least pause between polls that leaves room for questions under the log's rate limit.
 func (s *Source) PollGap() time.Duration { return s.server.inUse().pace.pollGap() }
 
