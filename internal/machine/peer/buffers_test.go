@@ -38,15 +38,20 @@ func TestAnUnsentRequestIsNotOverwritten(t *testing.T) {
 		"the connection fails":   func(r *route, _ context.CancelFunc) { r.fail(errors.New("lost")) },
 	} {
 		bubble.Test(t, func(t *testing.T) {
-			r := &route{queue: make(chan frame), dialed: make(chan struct{}), open: map[uint32]*openCall{}, window: semaphore.NewWeighted(lane{}.bytesInHand())}
+			r := &route{dialed: make(chan struct{}), open: map[uint32]*openCall{}, window: semaphore.NewWeighted(lane{}.bytesInHand())}
 			r.ctx, r.fail = context.WithCancelCause(t.Context())
 			r.conn, _ = net.Pipe()
+			leaving := make(chan frame)
+			r.streams = &streams{out: &outbox{start: startAnew, flush: func() {}, write: func(f frame) {
+				leaving <- f
+				<-t.Context().Done()
+			}}}
 			close(r.dialed)
 			ctx, cancel := context.WithCancel(t.Context())
 			defer cancel()
 			slow := callerFunc(func(ctx context.Context, request []byte) ([]byte, error) { return r.call(ctx, "store", request) })
 			go func() { _, _ = store.Call(ctx, slow, "a", own) }()
-			unsent := <-r.queue
+			unsent := <-leaving
 			strike(r, cancel)
 			synctest.Wait()
 			quick := callerFunc(func(context.Context, []byte) ([]byte, error) { return nil, errors.New("keeps its buffer") })

@@ -31,12 +31,12 @@ type lane struct {
 
 // route is one attempt to connect to a peer, and then the connection.
 type route struct {
-	node    directory.Node
-	lane    lane
-	ctx     context.Context // Ends, with the cause, when the route has failed.
-	fail    context.CancelCauseFunc
-	queue   chan frame
-	dialed  chan struct{}
+	node   directory.Node
+	lane   lane
+	ctx    context.Context // Ends, with the cause, when the route has failed.
+	fail   context.CancelCauseFunc
+	dialed chan struct{}
+	// streams, with the outbox, is set once dialed is closed.
 	streams *streams
 	// window is this node's share at the peer. Calls wait for it here, where they hold up no
 	// stream, and where one that is given up costs the peer nothing.
@@ -47,6 +47,7 @@ type route struct {
 	pause    time.Duration // How long calls fail at once after a failed dial.
 	retryAt  time.Time
 	idle     time.Duration // How long the connection may go unused.
+	deadline deadline
 	lastCall uint32
 	steps    int64 // Of large frames, in both directions.
 	open     map[uint32]*openCall
@@ -118,29 +119,40 @@ func (t *TLS) routeTo(node directory.Node, via lane) *route {
 	}
 	r := &route{
 		node: node, lane: via, pause: pause, window: semaphore.NewWeighted(via.bytesInHand()),
-		queue: make(chan frame, 16), dialed: make(chan struct{}), open: map[uint32]*openCall{},
+		dialed: make(chan struct{}), open: map[uint32]*openCall{},
 	}
 	r.ctx, r.fail = context.WithCancelCause(context.Background())
-	r.streams = &streams{ctx: r.ctx, hangUp: r.fail, peer: node.Name, write: writerTo(r.ctx, r.queue)}
 	t.routes[via] = r
 	go t.run(r)
 	return r
 }
 
-func (t *TLS) run(r *route) {
-	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: handshakeLimit, KeepAlive: -1}, Config: t.callerConfig(r.node, r.lane)}
+func (t *TLS) connect(r *route) (*tls.Conn, error) {
+	dialer := net.Dialer{KeepAlive: -1}
 	if from := t.config.DialFrom; from.IsValid() {
-		dialer.NetDialer.LocalAddr = &net.TCPAddr{IP: from.AsSlice()}
+		dialer.LocalAddr = &net.TCPAddr{IP: from.AsSlice()}
 	}
-	began := time.Now()
-	conn, err := dialer.DialContext(r.ctx, "tcp", r.node.Addr)
+	ctx, cancel := context.WithTimeout(r.ctx, handshakeLimit)
+	defer cancel()
+	raw, err := dialer.DialContext(ctx, "tcp", r.node.Addr)
+	if err != nil {
+		return nil, err
+	}
+	// Frames show their own ends, so TLS need not announce the close.
+	context.AfterFunc(r.ctx, func() { _ = raw.Close() })
+	conn := tls.Client(rawSocket(raw), t.callerConfig(r.node, r.lane))
+	err = conn.HandshakeContext(ctx)
 	if alert := new(net.OpError); errors.As(err, &alert) && alert.Op == "remote error" {
-		err = fmt.Errorf("%w: %w", ErrTurnedAway, err)
-	} else if secured, ok := conn.(*tls.Conn); ok {
-		if err = t.checkProtocol(r.node.Name, secured); err != nil {
-			_ = secured.NetConn().Close()
-		}
+		return nil, fmt.Errorf("%w: %w", ErrTurnedAway, err)
+	} else if err != nil {
+		return nil, err
 	}
+	return conn, t.checkProtocol(r.node.Name, conn)
+}
+
+func (t *TLS) run(r *route) {
+	began := time.Now()
+	conn, err := t.connect(r)
 	r.mu.Lock()
 	if err != nil {
 		r.retryAt = time.Now().Add(r.pause)
@@ -152,11 +164,8 @@ func (t *TLS) run(r *route) {
 	r.conn, r.idle = conn, min(max(briefIdleLimit, briefIdleDials*time.Since(began)), silenceLimit)
 	r.setDeadline()
 	r.mu.Unlock()
+	r.streams = &streams{ctx: r.ctx, peer: r.node.Name, out: newOutbox(conn, r.moved, r.fail, t.senders.start)}
 	close(r.dialed)
-
-	// Frames show their own ends, so TLS need not announce the close.
-	context.AfterFunc(r.ctx, func() { _ = conn.(*tls.Conn).NetConn().Close() })
-	go func() { r.fail(writeFrames(r.ctx, conn, r.queue, r.moved)) }()
 	r.fail(t.readReplies(r))
 
 	t.mu.Lock()
@@ -172,7 +181,7 @@ func (r *route) setDeadline() {
 	if len(r.open) > 0 {
 		limit = silenceLimit
 	}
-	if err := r.conn.SetReadDeadline(time.Now().Add(limit)); err != nil {
+	if err := r.deadline.moveTo(time.Now().Add(limit), r.conn.SetReadDeadline); err != nil {
 		r.fail(err)
 	}
 }
@@ -240,24 +249,21 @@ func (r *route) call(ctx context.Context, method string, request []byte) ([]byte
 		return nil, err
 	}
 	Carried(ctx, r.ctx)
-	queue, taken := r.queue, make(chan struct{})
-	for {
-		select {
-		case queue <- frame{call: number, kind: kindRequest, method: method, body: request, taken: taken}:
-			queue = nil
-		case f := <-waiter:
-			if queue == nil && !r.awaitTaken(ctx, taken) {
-				return nil, cmp.Or(ctx.Err(), context.Cause(r.ctx))
-			}
-			return f.result()
-		case <-ctx.Done():
-			if queue != nil {
-				r.end(number)
-			}
-			return nil, ctx.Err()
-		case <-r.ctx.Done():
-			return nil, context.Cause(r.ctx)
+	taken := make(chan struct{})
+	r.streams.out.post(frame{call: number, kind: kindRequest, method: method, body: request, taken: func() { close(taken) }})
+	select {
+	case f := <-waiter:
+		if !r.awaitTaken(ctx, taken) {
+			return nil, cmp.Or(ctx.Err(), context.Cause(r.ctx))
 		}
+		return f.result()
+	case <-ctx.Done():
+		if r.streams.out.withdraw(number) {
+			r.end(number)
+		}
+		return nil, ctx.Err()
+	case <-r.ctx.Done():
+		return nil, context.Cause(r.ctx)
 	}
 }
 

@@ -2,13 +2,10 @@ package peer
 
 import (
 	"bufio"
-	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
-	"net"
-	"sync"
 	"sync/atomic"
 )
 
@@ -37,8 +34,8 @@ type frame struct {
 	kind   frameKind
 	method string
 	body   []byte
-	// taken, if set, is closed once the body is no longer needed.
-	taken chan struct{}
+	// taken, if set, is called once the body is no longer needed.
+	taken func()
 	// of is the stream that sends a message.
 	of *Stream
 	// loan has the body of a message that was read.
@@ -93,55 +90,3 @@ var (
 	SentFrames atomic.Int64
 	SentBytes  atomic.Int64
 )
-
-// writers each hold one TLS record. They are shared, since most connections are quiet or brief.
-var writers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, stepSize) }}
-
-// writeFrames sends what arrives on queue.
-func writeFrames(ctx context.Context, conn net.Conn, queue <-chan frame, moved func()) error {
-	for {
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case f := <-queue:
-			if err := writeUntilDry(stepWriter{conn, moved}, f, queue); err != nil {
-				return err
-			}
-		}
-	}
-}
-
-// writerTo returns a function that gives writeFrames a frame, and waits until it is taken.
-func writerTo(ctx context.Context, queue chan<- frame) func(frame) {
-	return func(f frame) {
-		f.taken = make(chan struct{})
-		select {
-		case queue <- f:
-		case <-ctx.Done():
-		}
-		select {
-		case <-f.taken:
-		case <-ctx.Done():
-		}
-	}
-}
-
-func writeUntilDry(conn stepWriter, f frame, queue <-chan frame) error {
-	w, _ := writers.Get().(*bufio.Writer)
-	defer writers.Put(w)
-	defer w.Reset(nil)
-	for w.Reset(conn); ; {
-		if err := f.writeTo(w); err != nil {
-			return err
-		}
-		f.count()
-		if f.taken != nil {
-			close(f.taken)
-		}
-		select {
-		case f = <-queue:
-		default:
-			return w.Flush()
-		}
-	}
-}

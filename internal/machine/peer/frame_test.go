@@ -53,14 +53,14 @@ func FuzzStreams(f *testing.F) {
 				}), nil
 			})
 		}
-		c := &streams{ctx: ctx, hangUp: hangUp, handler: &mux, write: func(frame) { <-ctx.Done() }}
+		c := &streams{ctx: ctx, handler: &mux, out: &outbox{hangUp: hangUp, start: func(func()) {}}}
 		for r := bytes.NewReader(data); ; {
 			read, err := readFrame(r, func(frameKind, int) error { return nil }, func() {})
 			if err != nil {
 				return
 			}
-			if c.take(read); ctx.Err() == nil && (len(c.open) > 2 || len(c.outbox) > maxOutbox) {
-				t.Fatalf("%d streams and %d frames are held", len(c.open), len(c.outbox))
+			if c.take(read); ctx.Err() == nil && (len(c.open) > 2 || len(c.out.frames) > maxOfStreams) {
+				t.Fatalf("%d streams and %d frames are held", len(c.open), len(c.out.frames))
 			}
 		}
 	})

@@ -2,6 +2,11 @@
 
 package peer
 
-import "syscall"
+import (
+	"net"
+	"syscall"
+)
 
 func deferAccept(string, string, syscall.RawConn) error { return nil }
+
+func rawSocket(conn net.Conn) net.Conn { return conn }

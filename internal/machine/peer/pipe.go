@@ -15,18 +15,20 @@ type PipeEnd struct {
 
 // Pipe opens a stream to handler. It serves Networks other than TLS.
 func Pipe(from, to PipeEnd, handler Handler, name string, accept Accept) (*Stream, error) {
-	near := &streams{ctx: from.Context, hangUp: from.HangUp, peer: to.Node}
-	far := &streams{ctx: to.Context, hangUp: to.HangUp, peer: from.Node, handler: handler}
-	near.write, far.write = from.writerTo(far), to.writerTo(near)
+	near := &streams{ctx: from.Context, peer: to.Node}
+	far := &streams{ctx: to.Context, peer: from.Node, handler: handler}
+	near.out, far.out = from.outboxTo(far), to.outboxTo(near)
 	return near.start(name, accept)
 }
 
-func (e PipeEnd) writerTo(other *streams) func(frame) {
-	return func(f frame) {
+func (e PipeEnd) outboxTo(other *streams) *outbox {
+	return &outbox{hangUp: e.HangUp, start: startAnew, flush: func() {}, write: func(f frame) {
 		var message []byte
 		if f.kind == kindMessage {
 			message = f.body
 		}
 		e.Carry(message, func() { other.take(f) })
-	}
+	}}
 }
+
+func startAnew(job func()) { go job() }

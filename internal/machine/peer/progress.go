@@ -5,9 +5,11 @@ import (
 	"errors"
 	"io"
 	"net"
+	"sync"
 	"sync/atomic"
 	"time"
 
+	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/timing"
 	"keelstone.example/treepollen/internal/shared/directory"
 )
@@ -40,16 +42,29 @@ func readInSteps(r io.Reader, into []byte, moved func()) error {
 	return err
 }
 
-// stepWriter gives each step its own deadline, and calls moved after each that the link has made room for.
-type stepWriter struct {
-	conn  net.Conn
-	moved func()
+// deadline falls on the clock's next second. So it seldom has to move, and one that is no longer needed wakes no node.
+type deadline struct{ at time.Time }
+
+// moveTo calls set unless the deadline is right already.
+func (d *deadline) moveTo(least time.Time, set func(time.Time) error) error {
+	if beyond := d.at.Sub(least); beyond >= 0 && beyond <= tick {
+		return nil
+	}
+	d.at = least.Add(clock.UntilPhase(tick, -time.Until(least)))
+	return set(d.at)
 }
 
-func (w stepWriter) Write(data []byte) (written int, err error) {
+// stepWriter gives each step its own deadline, and calls moved after each that the link has made room for.
+type stepWriter struct {
+	conn     net.Conn
+	moved    func()
+	deadline deadline
+}
+
+func (w *stepWriter) Write(data []byte) (written int, err error) {
 	for written < len(data) {
 		began := time.Now()
-		if err := w.conn.SetWriteDeadline(began.Add(silenceLimit)); err != nil {
+		if err := w.deadline.moveTo(began.Add(silenceLimit), w.conn.SetWriteDeadline); err != nil {
 			return written, err
 		}
 		n, err := w.conn.Write(data[written:min(written+stepSize, len(data))])
@@ -67,7 +82,13 @@ func (w stepWriter) Write(data []byte) (written int, err error) {
 type patienceKey struct{}
 
 // patience is how a Patient context learns which connection to watch.
-type patience struct{ watched atomic.Pointer[watch] }
+type patience struct {
+	watched atomic.Pointer[watch]
+
+	mu    sync.Mutex
+	spans int
+	seen  int64
+}
 
 // watch follows one call.
 type watch struct {
@@ -94,11 +115,22 @@ func (w *watch) progress() int64 {
 func Patient(ctx context.Context, limit time.Duration) (context.Context, context.CancelFunc) {
 	p := new(patience)
 	ctx, cancel := context.WithCancelCause(context.WithValue(ctx, patienceKey{}, p))
-	go func() {
-		p.await(ctx, limit)
-		cancel(context.DeadlineExceeded)
-	}()
-	return timedOut{ctx}, func() { cancel(nil) }
+	var timer *time.Timer
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	timer = time.AfterFunc(limit, func() {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		if ctx.Err() == nil && p.hasMoved() {
+			timer.Reset(limit)
+		} else {
+			cancel(context.DeadlineExceeded)
+		}
+	})
+	return timedOut{ctx}, func() {
+		cancel(nil)
+		timer.Stop()
+	}
 }
 
 // timedOut gives callers the error by which they know a timeout.
@@ -112,23 +144,15 @@ func (t timedOut) Err() error {
 	return err
 }
 
-func (p *patience) await(ctx context.Context, limit time.Duration) {
-	for spans, seen := 1, int64(0); ; spans++ {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(limit):
-		}
-		w := p.watched.Load()
-		if w == nil {
-			return
-		}
-		steps := w.progress()
-		if steps == seen || steps > patientSteps || spans == relaySpans && w.route.node.Role != directory.Auditor {
-			return
-		}
-		seen = steps
+// hasMoved reports whether the call has earned another span. It needs p.mu.
+func (p *patience) hasMoved() bool {
+	w := p.watched.Load()
+	if w == nil {
+		return false
 	}
+	before := p.seen
+	p.spans, p.seen = p.spans+1, w.progress()
+	return p.seen != before && p.seen <= patientSteps && (p.spans < relaySpans || w.route.node.Role == directory.Auditor)
 }
 
 // offerProgress lets a Patient context watch the route.

@@ -58,17 +58,17 @@ type caller struct {
 // Serve answers peers on ln until ctx ends, and returns once no handler runs.
 func (t *TLS) Serve(ctx context.Context, ln net.Listener, handler Handler) error {
 	defer context.AfterFunc(ctx, func() { _ = ln.Close() })()
-	serving, stop := context.WithCancel(ctx)
-	workers := &crew{ctx: serving, jobs: make(chan func())}
+	workers := new(crew)
+	defer t.senders.dismiss()
 	defer must.Wait(&workers.running)
-	defer stop()
+	defer workers.dismiss()
 	gate := handshakeGate{limiters: map[string]*rate.Limiter{}}
 	strangers := newLobby()
 	for {
 		conn, err := ln.Accept()
 		switch {
 		case err == nil:
-			raw := strangers.enter(conn)
+			raw := strangers.enter(rawSocket(conn))
 			workers.start(func() { t.serveConn(ctx, raw, strangers, &gate, workers, handler) })
 		case ctx.Err() != nil:
 			return nil
@@ -93,17 +93,21 @@ func (t *TLS) serveConn(ctx context.Context, raw *stranger, strangers *lobby, ga
 	}
 	share := t.shareOf(via)
 	t.replaceConnection(share, hangUp)
-	replies := make(chan frame)
-	streams := &streams{ctx: ctx, hangUp: func(error) { hangUp() }, peer: node.Name, write: writerTo(ctx, replies), handler: handler}
-	stayOpen := func() error { return conn.SetReadDeadline(time.Now().Add(idleLimit + silenceLimit)) }
+	streams := &streams{ctx: ctx, peer: node.Name, handler: handler}
+	var idle struct {
+		sync.Mutex
+		deadline
+	}
+	stayOpen := func() error {
+		idle.Lock()
+		defer idle.Unlock()
+		return idle.moveTo(time.Now().Add(idleLimit+silenceLimit), conn.SetReadDeadline)
+	}
 	moved := func() {
 		streams.moved()
 		_ = stayOpen() // The next read fails too.
 	}
-	workers.start(func() {
-		defer hangUp()
-		_ = writeFrames(ctx, conn, replies, moved)
-	})
+	streams.out = newOutbox(conn, moved, func(error) { hangUp() }, t.senders.start)
 	for stayOpen() == nil {
 		var held int64
 		var reportedAt time.Time
@@ -125,9 +129,9 @@ func (t *TLS) serveConn(ctx context.Context, raw *stranger, strangers *lobby, ga
 			held = int64(weight)
 			return nil
 		}, func() {
-			if moved(); time.Since(reportedAt) >= reportPause && streams.hasSentAll() {
+			if moved(); time.Since(reportedAt) >= reportPause && streams.out.isEmpty() {
 				reportedAt = time.Now()
-				streams.post(stillReading)
+				streams.out.post(stillReading)
 			}
 		})
 		if err != nil {
@@ -139,11 +143,9 @@ func (t *TLS) serveConn(ctx context.Context, raw *stranger, strangers *lobby, ga
 			continue
 		}
 		workers.start(func() {
-			defer share.inHand.Release(held)
-			select {
-			case replies <- answer(ctx, handler, node.Name, request):
-			case <-ctx.Done():
-			}
+			reply := answer(ctx, handler, node.Name, request)
+			reply.taken = func() { share.inHand.Release(held) }
+			streams.out.post(reply)
 		})
 	}
 }

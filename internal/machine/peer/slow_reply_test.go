@@ -62,15 +62,20 @@ func (c slowCall) make(t *testing.T) (err error) {
 	synctest.Test(t, func(t *testing.T) {
 		network, node := networkWith(cmp.Or(c.role, directory.Relay))
 		near, far := net.Pipe()
-		r := &route{node: node, conn: near, idle: idleLimit, queue: make(chan frame, 1), dialed: make(chan struct{}), open: map[uint32]*openCall{}, window: semaphore.NewWeighted(lane{}.bytesInHand())}
+		r := &route{node: node, conn: near, idle: idleLimit, dialed: make(chan struct{}), open: map[uint32]*openCall{}, window: semaphore.NewWeighted(lane{}.bytesInHand())}
 		r.ctx, r.fail = context.WithCancelCause(t.Context())
-		r.streams = &streams{ctx: r.ctx, hangUp: r.fail, write: func(frame) {}}
+		r.streams = &streams{ctx: r.ctx, out: newOutbox(near, r.moved, r.fail, startAnew)}
+		write := r.streams.out.write
+		r.streams.out.write = func(f frame) {
+			if !f.kind.ofStream() {
+				write(f)
+			}
+		}
 		stream := must.Get(r.streams.start("test.waits", func(*Stream) (Receive, error) { return func([]byte) error { return nil }, nil }))
 		close(r.dialed)
 		var running sync.WaitGroup
 		defer running.Wait()
 		defer near.Close()
-		running.Go(func() { r.fail(writeFrames(r.ctx, near, r.queue, r.moved)) })
 		running.Go(func() { r.fail(network.readReplies(r)) })
 		running.Go(func() { c.answer(far) })
 		ctx, cancel := Patient(t.Context(), c.patience)

@@ -104,7 +104,7 @@ func (s *Stream) Reply(message []byte) { s.sendBy(s.tell, message) }
 
 func (s *Stream) tell(f frame) {
 	if s.ctx.Err() == nil {
-		s.streams.post(f)
+		s.streams.out.post(f)
 	}
 }
 
@@ -142,7 +142,7 @@ func (s *Stream) Unheard() bool {
 // Close ends the stream at both ends. The peer learns the cause as it does a call's error.
 func (s *Stream) Close(cause error) {
 	if s.end(cause) {
-		s.streams.post(refusalOf(s.number, kindClose, context.Cause(s.ctx)))
+		s.streams.out.post(refusalOf(s.number, kindClose, context.Cause(s.ctx)))
 	}
 }
 
@@ -158,7 +158,7 @@ func (s *Stream) ask(f frame) {
 	if s.ctx.Err() == nil {
 		s.unheard = true
 		s.startTicking()
-		s.streams.post(f)
+		s.streams.out.post(f)
 	}
 }
 

@@ -9,27 +9,21 @@ import (
 	"time"
 )
 
-// maxOutbox is far more than a message and a ping for each stream. Only a peer that asks and does not read fills it.
-const maxOutbox = 256
-
 var errReplaced = errors.New("a newer stream has replaced this one")
 
 // streams is one end of the streams of one connection, whatever carries its frames.
 type streams struct {
-	ctx    context.Context
-	hangUp func(cause error)
-	peer   string
-	// write returns once the frame has left, or ctx has ended.
-	write func(frame)
+	out  *outbox
+	ctx  context.Context
+	peer string
 	// handler is nil at the end that connected.
 	handler Handler
 	// deaf is set while this node is not reading the connection, so silence means nothing.
 	deaf atomic.Bool
 
-	mu     sync.Mutex
-	open   []*Stream
-	last   uint32
-	outbox []frame
+	mu   sync.Mutex
+	open []*Stream
+	last uint32
 }
 
 // start begins a stream at the end that connected.
@@ -95,7 +89,7 @@ func (c *streams) take(f frame) {
 		if c.handler != nil {
 			_, _ = c.add(f.call, f.method, c.handler.AcceptStream) // The peer is told of an error.
 		} else {
-			c.post(refusalOf(f.call, kindClose, ErrUnknownMethod))
+			c.out.post(refusalOf(f.call, kindClose, ErrUnknownMethod))
 		}
 		return
 	}
@@ -112,50 +106,9 @@ func (c *streams) take(f frame) {
 			s.Close(err)
 		}
 	case kindPing:
-		c.post(frame{call: f.call, kind: kindPong})
+		c.out.post(frame{call: f.call, kind: kindPong})
 	case kindClose:
 		_, cause := f.result()
 		s.end(cause)
 	}
-}
-
-// post never waits.
-func (c *streams) post(f frame) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if len(c.outbox) == maxOutbox {
-		c.hangUp(errors.New("the peer does not read"))
-	} else if c.outbox = append(c.outbox, f); len(c.outbox) == 1 {
-		go c.drain(f)
-	}
-}
-
-// drain leaves each frame in the outbox until it is written, so only one drain runs.
-func (c *streams) drain(f frame) {
-	for more := true; more; {
-		c.send(f)
-		c.mu.Lock()
-		c.outbox = slices.Delete(c.outbox, 0, 1)
-		if more = len(c.outbox) > 0; more {
-			f = c.outbox[0]
-		}
-		c.mu.Unlock()
-	}
-}
-
-func (c *streams) send(f frame) {
-	if f.of != nil {
-		defer f.of.sending.Store(false)
-		<-f.of.accepted
-		for _, filter := range f.of.filters {
-			f.body = filter(f.body)
-		}
-	}
-	c.write(f)
-}
-
-func (c *streams) hasSentAll() bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return len(c.outbox) == 0
 }

@@ -50,6 +50,7 @@ type TLS struct {
 
 	config                      TLSConfig
 	certificate, oldCertificate tls.Certificate
+	senders                     crew
 
 	mu      sync.Mutex
 	routes  map[lane]*route
@@ -61,7 +62,7 @@ type TLS struct {
 
 // NewTLS makes a node's Network. It connects to a peer at the first call.
 func NewTLS(config TLSConfig) (*TLS, error) {
-	t := &TLS{config: config, routes: map[lane]*route{}, callers: map[lane]*caller{}, foreign: map[string]time.Time{}, expiries: map[string]time.Time{}}
+	t := &TLS{config: config, senders: crew{inTurn: true}, routes: map[lane]*route{}, callers: map[lane]*caller{}, foreign: map[string]time.Time{}, expiries: map[string]time.Time{}}
 	var err error
 	if t.certificate, err = certify(config.Key); err == nil && config.OldKey != nil {
 		t.oldCertificate, err = certify(config.OldKey)
