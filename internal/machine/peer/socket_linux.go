@@ -14,6 +14,8 @@ type socket struct {
 	net.Conn
 	raw     syscall.RawConn
 	in, out transfer
+	// unmonitored counts the bytes that raw calls have read in a row.
+	unmonitored int
 }
 
 // transfer is one direction's call under way. TLS makes only one at a time.
@@ -38,7 +40,18 @@ func rawSocket(conn net.Conn) net.Conn {
 	return s
 }
 
-func (s *socket) Read(p []byte) (int, error)  { return s.in.run(s.raw.Read, p) }
+// Read lets package net wake the monitor after many bytes, since only that can preempt the work that they bring.
+func (s *socket) Read(p []byte) (int, error) {
+	const manyBytes = 4 << 10
+	if s.unmonitored >= manyBytes {
+		s.unmonitored = 0
+		return s.Conn.Read(p)
+	}
+	n, err := s.in.run(s.raw.Read, p)
+	s.unmonitored += n
+	return n, err
+}
+
 func (s *socket) Write(p []byte) (int, error) { return s.out.run(s.raw.Write, p) }
 
 func (t *transfer) run(whenReady func(func(uintptr) bool) error, p []byte) (int, error) {
