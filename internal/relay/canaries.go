@@ -1,13 +1,14 @@
 package relay
 
 import (
+	"cmp"
 	"context"
-	"net/netip"
 	"slices"
 	"sync"
 	"time"
 
 	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/relay/intake"
 	"keelstone.example/treepollen/internal/shared/api"
 	"keelstone.example/treepollen/internal/shared/canary"
@@ -20,6 +21,18 @@ const numberLife = time.Hour
 // freshPauses is how long the last canary speaks for the present. It allows for one auditor taking over from another.
 const freshPauses = 3
 
+// passCanary takes a canary from the relay that a load balancer gave it to, to the one that it names.
+const passCanary peer.Method[passedCanary, canaryAnswer] = "site.canary"
+
+type passedCanary struct {
+	Checkpoint  []byte
+	WantsTicket bool
+}
+
+type canaryAnswer struct{ Status, Ticket string }
+
+var refusedCanary = api.Result{Status: api.Refused, Reason: api.UnknownKey, Detail: "a canary is taken once, alone, and at its own relay's URL"}
+
 // canaries has the latest few that each auditor has handed in here. Any other needs neither custody
 // nor a receipt, so they take bounded room however long there is no crowd.
 type canaries struct {
@@ -28,6 +41,8 @@ type canaries struct {
 
 	mu        sync.Mutex
 	byAuditor map[string][]trip
+	// passed has, by auditor and relay, the last one that was passed on.
+	passed map[[2]string]trip
 	// lastCame counts those too that only test the URL.
 	lastCame time.Time
 }
@@ -39,7 +54,7 @@ type trip struct {
 }
 
 func newCanaries(self string, d *directory.Live) *canaries {
-	return &canaries{self: self, directory: d, byAuditor: map[string][]trip{}}
+	return &canaries{self: self, directory: d, byAuditor: map[string][]trip{}, passed: map[[2]string]trip{}}
 }
 
 // Admit implements intake.Backend. A canary takes a head's course, but as nobody's, so it adds to no crowd.
@@ -47,9 +62,8 @@ func (r *Relay) Admit(ctx context.Context, in intake.HandIn) (results []api.Resu
 	if !slices.ContainsFunc(in.Heads, r.canaries.is) {
 		return r.admit(ctx, in)
 	}
-	if len(in.Heads) == 1 && r.canaries.take(in.Heads[0]) {
-		in.Client = netip.Addr{}
-		return r.admit(ctx, in)
+	if len(in.Heads) == 1 {
+		return r.admitCanary(ctx, in.Heads[0], in.Pollen)
 	}
 	all := in.Heads
 	in.Heads, results = make([]head.Head, len(all)), make([]api.Result, len(all))
@@ -63,10 +77,44 @@ func (r *Relay) Admit(ctx context.Context, in intake.HandIn) (results []api.Resu
 	}
 	for i, h := range all {
 		if r.canaries.is(h) {
-			results[i] = api.Result{Status: api.Refused, Reason: api.UnknownKey, Detail: "a canary is taken once, alone, and at its own relay"}
+			results[i] = refusedCanary
 		}
 	}
 	return results, ticketID
+}
+
+func (r *Relay) admitCanary(ctx context.Context, h head.Head, pollen *intake.Pollen) (results []api.Result, ticketID string) {
+	c, _ := canary.Of(r.env.Directory.Get(), h)
+	if r.canaries.take(c) {
+		return r.admit(ctx, intake.HandIn{Heads: []head.Head{h}, Pollen: pollen})
+	}
+	if !r.site.has(c.Relay) || !r.canaries.pass(c) {
+		return []api.Result{refusedCanary}, ""
+	}
+	ctx, cancel := context.WithTimeout(ctx, 2*siteTimeout)
+	defer cancel()
+	answer, err := passCanary.Call(ctx, r.env.Net, c.Relay, passedCanary{h.Bytes(), pollen != nil})
+	if err != nil || answer.Status != api.Durable || len(answer.Ticket) > ticketLength {
+		return []api.Result{{Status: api.Retry}}, ""
+	}
+	return []api.Result{{Status: api.Durable}}, answer.Ticket
+}
+
+// serveCanary passes none on again.
+func (r *Relay) serveCanary(ctx context.Context, _ string, passed passedCanary) (canaryAnswer, error) {
+	h, err := r.Logs().Open(passed.Checkpoint)
+	if err != nil {
+		return canaryAnswer{}, err
+	}
+	if c, _ := canary.Of(r.env.Directory.Get(), h); c.Relay != r.env.Self {
+		return canaryAnswer{}, peer.ErrMalformed
+	}
+	var pollen *intake.Pollen
+	if passed.WantsTicket {
+		pollen = cmp.Or(r.Pollen(), new(intake.Pollen))
+	}
+	results, ticket := r.admitCanary(ctx, h, pollen)
+	return canaryAnswer{results[0].Status, ticket}, nil
 }
 
 func (cs *canaries) is(h head.Head) bool {
@@ -75,8 +123,7 @@ func (cs *canaries) is(h head.Head) bool {
 }
 
 // take refuses a replay.
-func (cs *canaries) take(h head.Head) bool {
-	c, _ := canary.Of(cs.directory.Get(), h)
+func (cs *canaries) take(c canary.Canary) bool {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
 	if c.Relay != cs.self {
@@ -84,7 +131,7 @@ func (cs *canaries) take(h head.Head) bool {
 	}
 	cs.lastCame = time.Now()
 	trips := cs.byAuditor[c.Auditor]
-	if c.Number == canary.DoorTest || slices.ContainsFunc(trips, func(t trip) bool { return t.number >= c.Number && time.Since(t.came) < numberLife }) {
+	if c.Number == canary.DoorTest || slices.ContainsFunc(trips, func(t trip) bool { return t.outdates(c) }) {
 		return false
 	}
 	if len(trips) == canary.Kept {
@@ -92,6 +139,23 @@ func (cs *canaries) take(h head.Head) bool {
 	}
 	cs.byAuditor[c.Auditor] = append(trips, trip{number: c.Number, came: time.Now()})
 	return true
+}
+
+// pass reports whether a canary for another relay of the site should go on to it. It shows that this relay's URL works too.
+func (cs *canaries) pass(c canary.Canary) bool {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	cs.lastCame = time.Now()
+	way := [2]string{c.Auditor, c.Relay}
+	if c.Number == canary.DoorTest || cs.passed[way].outdates(c) {
+		return false
+	}
+	cs.passed[way] = trip{number: c.Number, came: time.Now()}
+	return true
+}
+
+func (t trip) outdates(c canary.Canary) bool {
+	return t.number >= c.Number && time.Since(t.came) < numberLife
 }
 
 // with calls use with the trip of h, or with nil if it has none. It does nothing unless h is a canary.

@@ -49,6 +49,7 @@ type Relay struct {
 	pollen   *pollen.Gatherer
 	tickets  *tickets
 	canaries *canaries
+	site     *site
 	// heartbeat is the feed's.
 	heartbeat *heartbeat.Heartbeat
 	// Admission goes by these three alone.
@@ -72,7 +73,8 @@ func New(env host.Env) *Relay {
 	copies := home.NewHolder(env)
 	r := &Relay{env: env, clients: newTally(), heartbeat: p.Feed.Heartbeat, public: p, copies: copies, tickets: newTickets(env.MemoryFor(host.Tickets))}
 	r.library = library.New(env, p.Ledger)
-	r.canaries = newCanaries(env.Self, env.Directory)
+	r.canaries, r.site, r.tickets.relay = newCanaries(env.Self, env.Directory), newSite(env, r.Collect), env.Self
+	passCanary.Handle(env.Mux.For(r.site.has), r.serveCanary)
 	isSafe := func(h head.Head) bool { return r.canaries.isSpent(h) || r.lodging.isSafe(h) }
 	r.lodging = newLodging(p, newParking(copies.Unresolved), env.MemoryFor(host.Connections))
 	r.pollen = pollen.New(env, pollen.Public{Common: p.common, Rival: p.rival, Rejoin: p.rejoin, MayBeRival: p.mayBeRival, Largest: p.largest, Forked: p.Forked, News: p.ClientNews, Proofs: p.prover.ahead})

@@ -19,6 +19,8 @@ const (
 	evictionSample = 32
 	// A ticket is drawn by its lots, one for each lotBytes begun, or a few large ones would go unseen.
 	lotBytes = 4 << 10
+	// A ticket is 128 random bits in base32, and its relay's mark.
+	ticketLength = 26 + markLength
 )
 
 // A ticket is what a relay remembers of one hand-in, for its client alone.
@@ -39,7 +41,8 @@ type ticket struct {
 // tickets is a bounded memory. When it is full it forgets a ticket that has been served, or else
 // one that is old and of a client that holds much. So a flooder pushes out mostly its own.
 type tickets struct {
-	size int
+	size  int
+	relay string
 
 	mu       sync.Mutex
 	byID     map[string]*ticket
@@ -54,7 +57,8 @@ func newTickets(size int) *tickets {
 
 // name lets receipts find t. It must then be issued or discarded.
 func (ts *tickets) name(t *ticket) *ticket {
-	t.id = rand.Text()
+	random := rand.Text()[:ticketLength-markLength]
+	t.id = random + markOf(ts.relay, random)
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
 	ts.byID[t.id] = t

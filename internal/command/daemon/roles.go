@@ -38,6 +38,7 @@ func (n *node) makeRelay() role {
 	routes.Handle("GET /v1/logs", page.LogsFile(n.env.Directory))
 	config := intake.Config{
 		Backend:        r,
+		Elsewhere:      r.CollectElsewhere,
 		Other:          routes,
 		Memory:         n.env.Memory,
 		TrustedProxies: n.folder.Config.TrustedProxies,

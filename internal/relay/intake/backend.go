@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/machine/visitor"
 	"keelstone.example/treepollen/internal/shared/almanac"
 	"keelstone.example/treepollen/internal/shared/api"
 )
@@ -46,6 +47,9 @@ type Backend interface {
 	// Pollen returns the common heads: the same pointer until they change.
 	Pollen() *Pollen
 }
+
+// Elsewhere asks another relay behind the same URL for a ticket of its own. It blocks for a few seconds at most.
+type Elsewhere func(client visitor.ID, ticket string, skip []int) (Collection, error)
 
 // A Spool keeps records in order, also over a restart.
 type Spool interface {

@@ -37,9 +37,14 @@ func (f *front) compressOther(request *fasthttp.RequestCtx, x *exchange) {
 
 func (x *exchange) setGzipped(answer []byte) {
 	x.releaseAnswer()
-	if x.answer = answer; x.header == nil {
+	x.answer = answer
+	x.setHeader("Content-Encoding", "gzip")
+	x.setHeader("Vary", "Accept-Encoding")
+}
+
+func (x *exchange) setHeader(name, value string) {
+	if x.header == nil {
 		x.header = http.Header{}
 	}
-	x.header.Set("Content-Encoding", "gzip")
-	x.header.Set("Vary", "Accept-Encoding")
+	x.header.Set(name, value)
 }

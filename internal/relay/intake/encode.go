@@ -56,9 +56,19 @@ func appendResult(b []byte, it *item, pollen *Pollen) []byte {
 	return append(appendProof(b, r.Proof), '}')
 }
 
-// writeCollection encodes an api.Collection.
-func (x *exchange) writeCollection(heads []api.Collected) {
-	b := append(x.begin(http.StatusOK, jsonType), `{"heads":[`...)
+// A Collection is the encoded answer to a ticket, or zero if that is unknown.
+type Collection struct {
+	Body  []byte `cbor:",omitzero"`
+	Heads int    `cbor:",omitzero"`
+}
+
+// NewCollection encodes an answer that another relay will send.
+func NewCollection(heads []api.Collected) Collection {
+	return Collection{appendCollection(nil, heads), len(heads)}
+}
+
+func appendCollection(b []byte, heads []api.Collected) []byte {
+	b = append(b, `{"heads":[`...)
 	for i, c := range heads {
 		if b = appendComma(b, i); c.Reason != "" || c.Evidence != nil {
 			b = appendJSON(b, c)
@@ -69,8 +79,7 @@ func (x *exchange) writeCollection(heads []api.Collected) {
 		}
 		b = append(appendProof(b, c.Proof), '}')
 	}
-	b = append(b, "]}\n"...)
-	x.answer = b
+	return append(b, "]}\n"...)
 }
 
 // proofBytes is the most that appendProof adds.

@@ -59,6 +59,7 @@ func newFront(ctx context.Context, config Config) *front {
 	}
 	if f.porch = newPorch(f); config.Backend != nil {
 		f.desk = newDesk(config.Backend, bounds, f.metrics)
+		f.desk.elsewhere = config.Elsewhere
 	}
 	if f.other == nil {
 		f.other = http.NotFoundHandler()
@@ -170,7 +171,17 @@ func (f *front) route(request *fasthttp.RequestCtx, x *exchange) (read bool) {
 	default:
 		x.failMethod("GET, HEAD")
 	}
+	if control := cacheControl[string(path)]; control != "" && x.status == http.StatusOK && !request.IsPost() {
+		x.setHeader("Cache-Control", control)
+		x.setHeader("Vary", "Accept-Encoding")
+	}
 	return true
+}
+
+// cacheControl has the routes that are the same for everyone. They have no validator, which a client would send back as a tag.
+// A client asks for the forks as soon as it hears of one, so that list must be fresh.
+var cacheControl = map[string]string{
+	api.PollenPath: "public, max-age=5", directoryPath: "public, max-age=5", "/v1/logs": "public, max-age=5", "/v1/forks": "public, max-age=1",
 }
 
 // Nothing that a relay serves is private or takes credentials, so a web page of any origin may call it.

@@ -32,7 +32,8 @@ type desk struct {
 	checks *queue
 	late   *pool
 	// collects has the tickets, so that they take no room from hand-ins.
-	collects *queue
+	collects  *queue
+	elsewhere Elsewhere
 
 	pollen, fullPollen atomic.Pointer[snapshot]
 }

@@ -76,9 +76,27 @@ func (d *desk) collect(x *exchange, asked wishes) int {
 	case !d.collects.do(x.from, turnBytes, func() { heads, known = d.backend.Collect(ticket, skip...) }):
 		x.failBusy()
 	case !known:
-		x.fail(http.StatusNotFound, api.UnknownTicket)
+		return d.collectElsewhere(x, ticket, skip)
 	default:
-		x.writeCollection(heads)
+		x.answer = appendCollection(x.begin(http.StatusOK, jsonType), heads)
 	}
 	return len(heads)
+}
+
+// collectElsewhere waits outside the queue, which must not stand still for another relay.
+func (d *desk) collectElsewhere(x *exchange, ticket string, skip []int) int {
+	var got Collection
+	var err error
+	if d.elsewhere != nil {
+		got, err = d.elsewhere(x.from, ticket, skip)
+	}
+	switch {
+	case err != nil:
+		x.fail(http.StatusServiceUnavailable, "the relay that gave this ticket cannot be asked now")
+	case got.Body == nil:
+		x.fail(http.StatusNotFound, api.UnknownTicket)
+	default:
+		x.answer = append(x.begin(http.StatusOK, jsonType), got.Body...)
+	}
+	return got.Heads
 }

@@ -37,6 +37,8 @@ const (
 type Config struct {
 	// Backend takes the hand-ins. Without one, every route goes to Other.
 	Backend Backend
+	// Elsewhere, if set, gets the tickets that the Backend does not know.
+	Elsewhere Elsewhere
 	// Other serves the remaining routes, one request at a time, so it must not
 	// wait for anything but the disk. It is not told who asks.
 	Other http.Handler

@@ -1,0 +1,131 @@
+package sim_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"keelstone.example/treepollen/internal/machine/visitor"
+	"keelstone.example/treepollen/internal/relay/intake"
+	"keelstone.example/treepollen/internal/rig/sim"
+	"keelstone.example/treepollen/internal/rig/simlog"
+	"keelstone.example/treepollen/internal/shared/api"
+	"keelstone.example/treepollen/internal/shared/directory"
+)
+
+// shareURL makes one site of some relays.
+func (w *world) shareURL(relays []string) *directory.Directory {
+	return w.Amend(func(spec *directory.Spec) {
+		for i, node := range spec.Nodes {
+			if slices.Contains(relays, node.Name) {
+				spec.Nodes[i].URL = "http://" + relays[0] + ".test"
+			}
+		}
+	})
+}
+
+func TestAForkOutlivesTheWholeSiteThatTookIt(t *testing.T) {
+	for _, others := range []int{2, 4, 7} {
+		t.Run(fmt.Sprint(others, " other relays"), func(t *testing.T) {
+			simulate(t, func(t *testing.T) {
+				w, log := oldWorld(t, 4+others, 3, simlog.Tiles)
+				site, rest := w.relays[:4], w.relays[4:]
+				w.shareURL(site)
+				w.BootAll()
+				var forks []simlog.Head
+				for i, relay := range site {
+					forks = append(forks, oldFork(log, 500_001+1000*int64(i)))
+					if got := w.give(relay, forks[i]); got != api.Durable {
+						t.Fatalf("%s answered %q", relay, got)
+					}
+				}
+				for _, relay := range site {
+					w.Crash(relay)
+				}
+				w.Traffic(rest, 60)
+				for _, fork := range forks {
+					w.exposed(2*time.Minute, fork)
+				}
+			})
+		})
+	}
+}
+
+func TestPendingHeadsOutliveTheFormingOfASite(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w, log := oldWorld(t, 8, 3, simlog.Tiles)
+		w.BootAll()
+		var forks []simlog.Head
+		for i, relay := range w.relays {
+			forks = append(forks, oldFork(log, 500_001+1000*int64(i)))
+			if got := w.give(relay, forks[i]); got != api.Durable {
+				t.Fatalf("%s answered %q", relay, got)
+			}
+		}
+		site, d := w.relays[:5], w.shareURL(w.relays[:5])
+		if err := w.Node(w.auditors[0]).Env.Directory.Offer(d.Bytes()); err != nil {
+			t.Fatal(err)
+		}
+		w.Within(5*time.Minute, "all are ready under the edition", sim.Every(w.all, func(name string) bool {
+			status := w.Status(name)
+			return status.Ready && status.Directory == d.Serial()
+		}))
+		for _, relay := range site {
+			w.Crash(relay)
+		}
+		w.Traffic(w.relays[5:], 60)
+		for _, fork := range forks {
+			w.exposed(2*time.Minute, fork)
+		}
+	})
+}
+
+func TestARelayAsksOnlyTheOneOfItsSiteThatGaveATicket(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w, log := oldWorld(t, 6, 3, simlog.Tiles)
+		w.shareURL(w.relays[:3])
+		other, stranger := w.relays[1], w.relays[3]
+		var mu sync.Mutex
+		var asked []string
+		w.Net.Tap = func(_, to, method string, _ []byte) {
+			if method == "site.collect" {
+				mu.Lock()
+				defer mu.Unlock()
+				asked = append(asked, to)
+			}
+		}
+		w.startBusy()
+		door := w.Node(w.relays[2]).Relay
+		w.Within(time.Minute, "there is pollen", func() bool { return door.Pollen() != nil && len(door.Pollen().Grains) > 0 })
+		_, ticket := door.Admit(t.Context(), intake.HandIn{Client: w.NewClient(), Heads: w.oldHeads(log, 500, 1, 1), Pollen: door.Pollen()})
+		collect := func(relay, ticket string) (string, error) {
+			got, err := w.Node(relay).Relay.CollectElsewhere(visitor.Of(w.NewClient()), ticket, nil)
+			return string(got.Body), err
+		}
+		for relay, ticket := range map[string]string{stranger: ticket, other: strings.Repeat("A", len(ticket)), w.relays[0]: ticket[1:]} {
+			if got, err := collect(relay, ticket); got != "" || err != nil || asked != nil {
+				t.Fatalf("%s answered %q with %q, %v, and asked %v", relay, ticket, got, err, asked)
+			}
+		}
+		time.Sleep(20 * time.Second)
+		var clients sync.WaitGroup
+		for range 1000 {
+			clients.Go(func() {
+				if got, err := collect(other, ticket); err != nil || !strings.Contains(got, `"state":"consistent"`) {
+					t.Errorf("the ticket brought %q, %v", got, err)
+				}
+			})
+		}
+		clients.Wait()
+		if len(asked) > 10 || !slices.Equal(slices.Compact(asked), w.relays[2:3]) {
+			t.Errorf("1,000 collects made calls to %v", asked)
+		}
+		w.Crash(w.relays[2])
+		if got, err := collect(other, ticket); err == nil {
+			t.Errorf("a relay that cannot be asked is said to answer %q", got)
+		}
+	})
+}
