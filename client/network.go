@@ -92,16 +92,26 @@ func (c *Client) relaysAfter(known network, last turn) Relays {
 	if n := uint64(len(relays.URLs)); n > 0 {
 		relays.URLs = startingPast(last.first, rotated(relays.URLs, int(last.rounds%n)))
 	} else if known.directory != nil {
-		var drawn []string
-		listed := known.directory.Relays()
-		for _, i := range rand.New(rand.NewPCG(c.seed, last.rounds)).Perm(len(listed)) {
-			if listed[i].URL != "" {
-				drawn = append(drawn, listed[i].URL)
-			}
-		}
-		relays.URLs = startingPast(last.first, drawn)[:min(len(drawn), relaysPerRound)]
+		relays.URLs = drawSites(known.directory, rand.New(rand.NewPCG(c.seed, last.rounds)), last.first)
 	}
 	return relays
+}
+
+// drawSites draws each URL evenly, however many relays it has. The next is in another zone and of another
+// operator, if a few draws find one. Later tries take more draws: the first would all go to a relay that names a rare zone.
+func drawSites(d *directory.Directory, random *rand.Rand, lastFirst string) (urls []string) {
+	left := slices.DeleteFunc(slices.Clone(d.Relays()), func(n directory.Node) bool { return n.URL == "" || d.Site(n.Name) != n.Name })
+	random.Shuffle(len(left), func(i, j int) { left[i], left[j] = left[j], left[i] })
+	suits := func(n directory.Node) bool { return directory.SiteURL(n.URL) != directory.SiteURL(lastFirst) }
+	for len(left) > 0 && len(urls) < relaysPerRound {
+		at := max(0, slices.IndexFunc(left[:min(len(left), 2<<len(urls))], suits))
+		drawn := left[at]
+		urls, left = append(urls, drawn.URL), slices.Delete(left, at, at+1)
+		suits = func(n directory.Node) bool {
+			return (n.Zone == "" || n.Zone != drawn.Zone) && (n.Operator == "" || n.Operator != drawn.Operator)
+		}
+	}
+	return urls
 }
 
 func rotated(urls []string, by int) []string { return slices.Concat(urls[by:], urls[:by]) }

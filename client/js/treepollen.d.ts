@@ -125,6 +125,8 @@ export interface NodeEntry {
   name: string;
   key: string;
   url?: string;
+  zone?: string;
+  operator?: string;
 }
 
 export interface Directory {

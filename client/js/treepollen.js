@@ -89,6 +89,29 @@ const rulesOf = ({ logs, quorum, auditors }) =>
 
 const startingPast = (last, urls) => rotated(urls, Math.max(0, urls.findIndex((url) => url !== last)));
 
+// All spellings of a URL are one site.
+function siteOf(url) {
+  try {
+    return new URL(url).href.replace(/\/+$/, "");
+  } catch {
+    return url;
+  }
+}
+
+// Each URL is drawn evenly, however many relays it has. The next is in another zone and of another operator, if a few
+// draws find one. Later tries take more draws: the first would all go to a relay that names a rare zone.
+function drawSites(relays, lastFirst) {
+  const sites = new Map(relays.filter(({ url }) => url).reverse().map((relay) => [siteOf(relay.url), relay])), urls = [];
+  const left = [...sites.values()].map((relay) => [Math.random(), relay]).sort(([a], [b]) => a - b).map(([, relay]) => relay);
+  let suits = ({ url }) => siteOf(url) !== siteOf(lastFirst);
+  while (left.length > 0 && urls.length < RELAYS_PER_ROUND) {
+    const [drawn] = left.splice(Math.max(0, left.slice(0, 2 << urls.length).findIndex(suits)), 1);
+    urls.push(drawn.url);
+    suits = ({ zone, operator }) => !(zone && zone === drawn.zone) && !(operator && operator === drawn.operator);
+  }
+  return urls;
+}
+
 /** Thrown by a round while there is verified evidence against a log that the client uses, and by add for a head that it casts doubt on. */
 export class ForkError extends Error {
   name = "ForkError";
@@ -396,9 +419,7 @@ export class Client {
 
   #relays(network, { rounds, first }) {
     const own = this.#options.relays;
-    if (own) return startingPast(first, rotated(own, rounds % own.length));
-    const drawn = network.relays.filter((relay) => relay.url).map((relay) => [Math.random(), relay.url]);
-    return startingPast(first, drawn.sort(([a], [b]) => a - b).map(([, url]) => url)).slice(0, RELAYS_PER_ROUND);
+    return own ? startingPast(first, rotated(own, rounds % own.length)) : drawSites(network.relays, first);
   }
 
   // Each change reads the storage afresh, under a lock, since other tabs may share it. A change

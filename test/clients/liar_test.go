@@ -25,10 +25,10 @@ func TestLyingRelayCannotTakeTheEvidenceFromJavaScript(t *testing.T) {
 	var handIns atomic.Int64
 	relay := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Access-Control-Allow-Origin", "*")
-		if r.URL.Path == api.PollinatePath {
+		if strings.HasSuffix(r.URL.Path, api.PollinatePath) {
 			handIns.Add(1)
 		}
-		if r.URL.Path == "/v1/directory" {
+		if strings.HasSuffix(r.URL.Path, "/v1/directory") {
 			w.Write(signed.Load().([]byte))
 		} else {
 			w.Write(answer.Load().([]byte))
@@ -40,7 +40,7 @@ func TestLyingRelayCannotTakeTheEvidenceFromJavaScript(t *testing.T) {
 		Nodes: []directory.Node{{Name: "auditor", Role: directory.Auditor, Key: nodedir.Public(auditorKey), Addr: "auditor:1"}},
 	}
 	for _, name := range []string{"a", "b", "c"} {
-		spec.Nodes = append(spec.Nodes, directory.Node{Name: name, Role: directory.Relay, Key: nodedir.Public(nodedir.NewKey()), Addr: name + ":1", URL: relay.URL})
+		spec.Nodes = append(spec.Nodes, directory.Node{Name: name, Role: directory.Relay, Key: nodedir.Public(nodedir.NewKey()), Addr: name + ":1", URL: relay.URL + "/" + name})
 	}
 	signed.Store(must.Get(directory.Sign(spec, keeper)).Bytes())
 
