@@ -69,28 +69,35 @@ func notANodesAnswer(nodeURL, path string) error {
 // Run checks the node at nodeURL. It calls no other address but those that the keeper has signed.
 func Run(ctx context.Context, ask Ask, nodeURL string, keeper ed25519.PublicKey) []Finding {
 	c := &checkup{ask: ask, url: nodeURL}
-	var plain, claiming api.Check
-	err := c.getJSON(ctx, nodeURL, api.CheckPath, &plain)
-	if err == nil {
-		err = c.getJSON(ctx, nodeURL, api.CheckPath, &claiming, "X-Forwarded-For", visitor.Probe.String())
-	}
+	nodes, err := c.meet(ctx, nil, 1)
 	if err != nil {
 		c.say(Fail, "url", "%v. Is the node up, and does its proxy pass %s on?", err, api.CheckPath)
 		return c.findings
 	}
-	status := plain.Status
-	c.say(OK, "url", "%s %s answers, and runs %s", status.Role, status.Name, status.Version)
-	c.health(status)
+	d, directoryErr := c.fetchDirectory(ctx, keeper)
+	isRelay := nodes[0].Status.Role == string(directory.Relay)
+	if isRelay && d != nil {
+		nodes = c.meetSite(ctx, d, nodes)
+	}
 	u, _ := url.Parse(nodeURL) // It has just been asked.
 	outside := isPublic(ctx, u.Hostname())
-	grade, text := judgeProxy(plain.Arrival, claiming.Arrival, outside)
-	c.say(grade, "proxy", "%s", text)
-	if status.Role == string(directory.Relay) {
-		c.handIn(ctx)
+	for _, node := range nodes {
+		c.say(OK, "url", "%s %s answers, and runs %s", node.Status.Role, node.Status.Name, node.Status.Version)
+		c.health(node.Status)
+		grade, text := judgeProxy(node.Arrival, node.claiming, outside)
+		c.say(grade, "proxy", "%s", text)
+		if d == nil {
+			c.say(Fail, "directory", "%v", directoryErr)
+		} else if entry, listed := d.Node(node.Status.Name); listed {
+			c.say(OK, "directory", "edition %d is the keeper's, and lists the node", d.Serial())
+			c.peerAddress(ctx, entry, outside)
+			c.auditors(ctx, d, entry)
+		} else {
+			c.say(Fail, "directory", "edition %d does not list %s", d.Serial(), node.Status.Name)
+		}
 	}
-	if d, node, ok := c.listing(ctx, keeper, status.Name); ok {
-		c.peerAddress(ctx, node, outside)
-		c.auditors(ctx, d, node)
+	if isRelay {
+		c.handIn(ctx)
 	}
 	return c.findings
 }
@@ -131,21 +138,12 @@ func isPublic(ctx context.Context, host string) bool {
 	return slices.ContainsFunc(addrs, func(a netip.Addr) bool { return a.IsGlobalUnicast() && !a.IsPrivate() })
 }
 
-func (c *checkup) listing(ctx context.Context, keeper ed25519.PublicKey, name string) (d *directory.Directory, node directory.Node, listed bool) {
+func (c *checkup) fetchDirectory(ctx context.Context, keeper ed25519.PublicKey) (*directory.Directory, error) {
 	signed, err := c.ask(ctx, http.MethodGet, c.url, "/v1/directory", nil)
-	if err == nil {
-		d, err = directory.Open(signed, keeper)
-	}
 	if err != nil {
-		c.say(Fail, "directory", "%v", err)
-		return nil, node, false
+		return nil, err
 	}
-	if node, listed = d.Node(name); listed {
-		c.say(OK, "directory", "edition %d is the keeper's, and lists the node", d.Serial())
-	} else {
-		c.say(Fail, "directory", "edition %d does not list %s", d.Serial(), name)
-	}
-	return d, node, listed
+	return directory.Open(signed, keeper)
 }
 
 // peerAddress goes as far into a peer's handshake as a stranger can, which is to the node's certificate.

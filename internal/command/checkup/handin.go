@@ -15,8 +15,9 @@ import (
 // handIn hands some of the relay's common heads back to it, which tells nobody anything.
 func (c *checkup) handIn(ctx context.Context) {
 	pollen, err := c.ask(ctx, http.MethodGet, c.url, api.PollenPath, nil)
+	var p pace
 	if err == nil && len(pollen) > 0 {
-		err = c.handBack(ctx, pollen)
+		p, err = measure(func() error { return c.handBack(ctx, pollen) })
 	}
 	if err == nil && len(pollen) > 0 {
 		err = c.fetchNews(ctx)
@@ -31,6 +32,10 @@ func (c *checkup) handIn(ctx context.Context) {
 		c.say(Note, "hand-in", "not tried: the relay has no cosigned head to give clients yet")
 	default:
 		c.say(OK, "hand-in", "it gives out common heads, and takes them back as durable")
+	}
+	if len(p.times) > 1 {
+		grade, text := p.judge()
+		c.say(grade, "speed", "%s", text)
 	}
 }
 

@@ -17,7 +17,8 @@ func newCheckCommand() *cobra.Command {
 		Long: `Check does what clients and peers do. It asks the node for its health and its
 directory, calls its peer address, tests what it makes of its front proxy, hands
 a head in to a relay, and asks auditors when they last heard the node and
-whether their canaries come out of it.
+whether their canaries come out of it. It times a relay's answers, and checks each
+relay behind a load balancer.
 
 Give the URL that clients use, and run it on another machine than the node's.
 It exits 0 only if nothing failed.`,

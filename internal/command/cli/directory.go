@@ -120,5 +120,5 @@ func printLines(out io.Writer, lines []string) {
 func printSigned(cmd *cobra.Command, d *directory.Directory) {
 	fmt.Fprintf(cmd.OutOrStdout(), "Signed %s.\n", describeDirectory(d))
 	printRisks(cmd.OutOrStdout(), d)
-	warnOfFewRelays(cmd.ErrOrStderr(), len(d.Relays()))
+	warnOfFewRelays(cmd.ErrOrStderr(), len(d.Holding()))
 }

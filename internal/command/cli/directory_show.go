@@ -96,6 +96,7 @@ func warnOfFewRelays(out io.Writer, relays int) {
 
 func printRisks(out io.Writer, d *directory.Directory) {
 	fmt.Fprintf(out, "The network would not survive the loss, at once, of:\n  %s\n", strings.Join(d.Losses(), "\n  "))
+	printSites(out, d)
 	var leaving, rekeyed []string
 	for _, node := range d.Spec().Nodes {
 		if node.Leaving {
@@ -116,8 +117,26 @@ func printRisks(out io.Writer, d *directory.Directory) {
 	}
 }
 
+// printSites lets the keeper see an applicant that claims another's URL.
+func printSites(out io.Writer, d *directory.Directory) {
+	for _, node := range d.Spec().Nodes {
+		relays := d.SiteRelays(node.Name)
+		if relays == nil || relays[0].Name != node.Name {
+			continue
+		}
+		var names []string
+		for _, relay := range relays {
+			names = append(names, relay.Name)
+		}
+		fmt.Fprintf(out, "Relays that count as one, since they share %s: %s.\n", node.URL, strings.Join(names, ", "))
+	}
+	if sites, _ := d.CountSites(); sites < directory.MinRelays {
+		fmt.Fprintln(out, "Warning: with under three URLs, relays that share one hold each other's copies and key shares.")
+	}
+}
+
 func printDirectory(out io.Writer, d *directory.Directory) {
-	sizes := custody.SizesFor(len(d.Relays()))
+	sizes := custody.SizesFor(len(d.Holding()))
 	fmt.Fprintf(out, "%s\nkeeper:  %s\n", describeDirectory(d), directory.FormatKey(d.Keeper()))
 	if group := d.Keepers(); !group.IsZero() {
 		fmt.Fprintf(out, "  which stands for any %d of:\n  %s\n", group.Needed, strings.Join(group.Members, "\n  "))

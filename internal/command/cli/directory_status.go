@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
+	"keelstone.example/treepollen/internal/command/checkup"
 	"keelstone.example/treepollen/internal/command/nodedir"
 	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/shared/api"
@@ -47,7 +48,8 @@ func newDirectoryStatusCommand(keeper *nodedir.Keeper) *cobra.Command {
 		Long: `Status asks each node of the directory for its readiness, edition and version. It
 finds the directory as "show" does. It exits 0 only if all nodes are ready under
 that edition, with its keys. Then the next change, or the next new disk, is safe.
-A node without a url cannot be asked, unless --url gives it one.`,
+A node without a url cannot be asked, unless --url gives it one. A URL that
+relays share is asked until each has answered.`,
 		Example: `  treepollen directory status --dir net
   treepollen directory status --dir net --wait 1h --url hidden=http://10.0.0.7:7000`,
 		Args: wantArgs(0, 1, "at most one file or URL"),
@@ -123,6 +125,10 @@ func askReport(ctx context.Context, d *directory.Directory, node directory.Node)
 		return r
 	}
 	status, _, err := askStatus(ctx, node.URL)
+	isOfItsSite := func() bool { return err == nil && status.Name != node.Name && d.Site(status.Name) == d.Site(node.Name) }
+	for left := checkup.Draws(len(d.SiteRelays(node.Name))); left > 0 && isOfItsSite(); left-- {
+		status, _, err = askStatus(ctx, node.URL, checkup.NewConnection...)
+	}
 	switch {
 	case err != nil:
 		r.Cause = err.Error()

@@ -48,17 +48,17 @@ answers, also if the node is not ready or reports a fork.`,
 }
 
 // askStatus also works through a site that passes on only the clients' routes.
-func askStatus(ctx context.Context, nodeURL string) (status api.Status, body []byte, err error) {
+func askStatus(ctx context.Context, nodeURL string, header ...string) (status api.Status, body []byte, err error) {
 	isStatus := func(data []byte) bool {
 		status = api.Status{}
 		return json.Unmarshal(data, &status) == nil && status.Name != ""
 	}
-	body, err = askNode(ctx, http.MethodGet, nodeURL, "/v1/status", nil)
+	body, err = askNode(ctx, http.MethodGet, nodeURL, "/v1/status", nil, header...)
 	if _, unreached := errors.AsType[*url.Error](err); unreached || isStatus(body) {
 		return status, body, err
 	}
 	var check struct{ Status json.RawMessage }
-	body, _ = askNode(ctx, http.MethodGet, nodeURL, api.CheckPath, nil) // The first error says more.
+	body, _ = askNode(ctx, http.MethodGet, nodeURL, api.CheckPath, nil, header...) // The first error says more.
 	if json.Unmarshal(body, &check) == nil && isStatus(check.Status) {
 		return status, check.Status, nil
 	}
