@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"iter"
 	"net/http"
 	"net/netip"
@@ -11,6 +12,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"keelstone.example/treepollen/internal/rig/plan"
@@ -47,6 +49,7 @@ type handIn struct {
 
 	lag        time.Duration
 	unanswered bool
+	allDown    bool // every relay that it tried refused the connection
 }
 
 // An attempt is one request and its answer. They are pooled for their buffers.
@@ -67,11 +70,12 @@ func (c *Clients) deliver(ctx context.Context, h *handIn) ending {
 	h.lag, h.audited = time.Since(h.due), c.isAudited(h.due)
 	a := attempts.Get().(*attempt)
 	defer attempts.Put(a)
-	h.unanswered = c.send(a, h, c.patience) != nil
+	err := c.send(a, h, c.patience)
+	h.unanswered, h.allDown = err != nil, errors.Is(err, syscall.ECONNREFUSED)
 	if final(a.status) {
 		return firstTry
 	}
-	return c.failOver(ctx, *h, a)
+	return c.failOver(ctx, h, a)
 }
 
 func (c *Clients) isAudited(due time.Time) bool {

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"keelstone.example/treepollen/client"
+	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/rig/plan"
 	"keelstone.example/treepollen/internal/rig/record"
 	"keelstone.example/treepollen/internal/rig/scenario"
@@ -96,6 +97,29 @@ load = { rate = 200, new_connections = 0.5, bad_heads = 0, step = [{ at = "1s", 
 	}
 	if facts, err := record.Read(dir); err != nil || facts.HandIns != requests.Load() {
 		t.Errorf("recorded %d of %d requests (%v)", facts.HandIns, requests.Load(), err)
+	}
+}
+
+func TestClientsWhoseRelaysAreAllDownAreCountedApart(t *testing.T) {
+	busy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusServiceUnavailable) }))
+	defer busy.Close()
+	// A connection's own end holds a port at which nothing listens.
+	holder := must.Get(dialAny(busy.Listener.Addr().String(), time.Time{}))
+	defer holder.Close()
+	down := "http://" + holder.LocalAddr().String()
+
+	for last, allDown := range map[string]bool{down: true, busy.URL: false} {
+		c, _ := newClients(t, `version = 1
+network = { relays = 3, auditors = 1, standard_logs = 0 }
+log = [{ name = "only", size = 100 }]
+duration = "1s"`, 1, func(rank int) string { return []string{down, last, down}[rank] })
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		h := &handIn{due: c.config.Zero, relay: c.relays[0], client: Addresses.Addr(), heads: [][]byte{[]byte("head")}, fresh: true}
+		c.measure(h, c.deliver(ctx, h))
+		cancel()
+		if sum := must.Get(Sum(must.Get(c.Tallies()))); sum.Offered != 1 || sum.Acknowledged != 0 || (sum.AllDown == 1) != allDown {
+			t.Errorf("with a second relay at %s: %+v", last, sum.Counts)
+		}
 	}
 }
 

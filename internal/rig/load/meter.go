@@ -27,6 +27,7 @@ type Counts struct {
 	Retried      int64 `json:"retried"`    // of those acknowledged
 	InTime       int64 `json:"in_time"`    // of those acknowledged, within the scenario's ack_within
 	Unanswered   int64 `json:"unanswered"` // the first relay was down, or silent for too long
+	AllDown      int64 `json:"all_down"`   // every relay that the client knows refused the connection
 	Shed         int64 `json:"shed"`       // never sent, because the driver had too many under way or was too far behind
 }
 
@@ -85,6 +86,9 @@ func (c *Clients) measure(h *handIn, end ending) {
 	if h.unanswered {
 		m.Unanswered++
 	}
+	if h.allDown {
+		m.AllDown++
+	}
 	m.lag = max(m.lag, h.lag)
 	late := end == shed || end == failed || took > cmp.Or(s.Expect.AckWithin.Duration, lateAfter)
 	m.seconds = countInSecond(m.seconds, at, took, h.lag, late, end == firstTry || end == retried)
@@ -133,6 +137,7 @@ func Sum(tallies []Tally) (sum Latencies, err error) {
 		sum.InTime += t.InTime
 		sum.Shed += t.Shed
 		sum.Unanswered += t.Unanswered
+		sum.AllDown += t.AllDown
 		sum.Lag = max(sum.Lag, t.Lag)
 		if len(t.Histogram) == 0 {
 			continue

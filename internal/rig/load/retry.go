@@ -2,8 +2,10 @@ package load
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
+	"syscall"
 	"time"
 
 	"keelstone.example/treepollen/internal/machine/clock"
@@ -18,7 +20,8 @@ const (
 
 // failOver takes the heads that are still open round the client's relays, as the client package
 // does. That package would cost several times more, and a dead relay's whole load comes this way.
-func (c *Clients) failOver(ctx context.Context, h handIn, a *attempt) ending {
+func (c *Clients) failOver(ctx context.Context, first *handIn, a *attempt) ending {
+	h := *first
 	// A context of its own also spares the garbage collector; see pool.enter.
 	ctx, stop := context.WithDeadline(ctx, h.due.Add(giveUpAfter))
 	defer stop()
@@ -28,7 +31,9 @@ func (c *Clients) failOver(ctx context.Context, h handIn, a *attempt) ending {
 			if h.relay, h.heads = r, stillOpen(h.heads, a.results); ctx.Err() != nil {
 				return failed
 			}
-			if _ = c.send(a, &h, c.patience); final(a.status) {
+			err := c.send(a, &h, c.patience)
+			first.allDown = first.allDown && errors.Is(err, syscall.ECONNREFUSED)
+			if final(a.status) {
 				return retried
 			}
 		}

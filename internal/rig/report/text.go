@@ -109,6 +109,9 @@ func (r *Report) writeLatencies(b *strings.Builder, title string, l load.Latenci
 		title, l.Offered, float64(l.Offered)/r.Duration.Seconds(), l.Acknowledged, l.InTime, l.Retried)
 	fmt.Fprintf(b, "  latency: p50 %v, p99 %v, p99.9 %v, max %v\n", l.P50, l.P99, l.P999, l.Max)
 	fmt.Fprintf(b, "  %d had no answer from their first relay; the rig shed %d, and was late by up to %v\n", l.Unanswered, l.Shed, l.Lag.Round(time.Millisecond))
+	if l.AllDown > 0 {
+		fmt.Fprintf(b, "  %d found all their relays down\n", l.AllDown)
+	}
 }
 
 func writeFlood(b *strings.Builder, relay, kind string, rates map[string]float64) {
