@@ -9,8 +9,6 @@ import (
 	"time"
 
 	"keelstone.example/treepollen/head"
-	"keelstone.example/treepollen/internal/machine/clock"
-	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/shared/directory"
@@ -139,7 +137,7 @@ func (e *errand) record() replica.Record {
 	if e.Value != nil {
 		return e.Record
 	}
-	return replica.Record{Key: e.Key, Value: slices.Concat(kv.Uint(clock.Now().Unix()), entry.Encode(e.judged.Head, e.judged.Bridge))}
+	return replica.Record{Key: e.Key, Value: newValue(e.judged)}
 }
 
 func (l *layout) isSafe(e *errand) bool {

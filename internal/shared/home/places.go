@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"keelstone.example/treepollen/head"
-	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/shared/directory"
 	"keelstone.example/treepollen/internal/shared/placement"
@@ -27,7 +26,9 @@ type Spot uint64
 
 // SpotOf is the place of a size. A range is one tile, so that only its homes ask the log for it.
 func SpotOf(log head.LogID, size int64) Spot {
-	return SpotNamed(log, kv.Uint((size-1)/source.TileWidth))
+	var name [len(log) + 8]byte // This is called several times for each head, so it allocates nothing.
+	binary.BigEndian.PutUint64(name[copy(name[:], log[:]):], uint64((size-1)/source.TileWidth))
+	return Spot(hashOf(name[:]))
 }
 
 // SpotNamed is the place of anything else that one auditor should look after.

@@ -1,14 +1,13 @@
 package home
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math"
 	"slices"
 
-	"github.com/fxamacker/cbor/v2"
-
 	"keelstone.example/treepollen/head"
-	"keelstone.example/treepollen/internal/machine/kv"
+	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/shared/entry"
 	"keelstone.example/treepollen/internal/shared/feed"
@@ -26,25 +25,17 @@ const (
 
 func spotOfKey(key feed.Key) Spot { return SpotOf(entry.LogOf(key), entry.SizeOf(key)) }
 
-func recordKey(key feed.Key) []byte { return append(kv.Uint(spotOfKey(key)), key[:]...) }
+func recordKey(key feed.Key) []byte {
+	return append(binary.BigEndian.AppendUint64(make([]byte, 0, keySize), uint64(spotOfKey(key))), key[:]...)
+}
 
 func headKey(key []byte) feed.Key { return feed.Key(key[spotSize:]) }
 
-// body is an entry.Body whose bridge stays encoded.
-type body struct {
-	_             struct{} `cbor:",toarray"`
-	Checkpoint    []byte
-	Stamp, Bridge encoded
-}
+// body is an entry.Body whose stamp and bridge stay encoded. It points into what it was read from.
+type body struct{ Checkpoint, Stamp, Bridge []byte }
 
-// encoded is a cbor.RawMessage that points into what it was read from. A record is parsed several times on its way to the disk.
-type encoded []byte
-
-func (e encoded) MarshalCBOR() ([]byte, error) { return cbor.RawMessage(e).MarshalCBOR() }
-
-func (e *encoded) UnmarshalCBOR(data []byte) error {
-	*e = data
-	return nil
+func (b body) appendTo(dst []byte) []byte {
+	return appendItem(appendItem(appendBytes(append(dst, cborArrayOfThree), b.Checkpoint), b.Stamp), b.Bridge)
 }
 
 type record struct {
@@ -55,29 +46,55 @@ type record struct {
 
 // parse gives the zero record for a value that is none.
 func parse(value []byte) (r record) {
-	if len(value) < timeSize {
+	if len(value) <= timeSize || value[timeSize] != cborArrayOfThree {
 		return r
 	}
-	rest, err := cbor.UnmarshalFirst(value[timeSize:], &r.body)
-	for err == nil && len(rest) > 0 && len(r.further) <= maxFurther {
+	var rest []byte
+	var ok bool
+	// Each step fails if the one before has.
+	r.Checkpoint, rest, _ = cutBytes(value[timeSize+1:])
+	r.Stamp, rest, _ = cutItem(rest)
+	r.Bridge, rest, ok = cutItem(rest)
+	for ok && len(rest) > 0 && len(r.further) <= maxFurther {
 		var checkpoint []byte
-		rest, err = cbor.UnmarshalFirst(rest, &checkpoint)
+		checkpoint, rest, ok = cutBytes(rest)
 		r.further = append(r.further, checkpoint)
 	}
-	if r.time = timeOf(value); err != nil {
+	if !ok {
 		return record{}
 	}
+	r.time = timeOf(value)
 	return r
 }
 
 func timeOf(value []byte) int64 { return int64(binary.BigEndian.Uint64(value)) }
 
 func (r record) value() []byte {
-	value := append(kv.Uint(r.time), peer.Encode(r.body)...)
+	value := make([]byte, 0, timeSize+2*longestPrefix+len(r.Checkpoint)+len(r.Stamp)+len(r.Bridge))
+	value = r.appendTo(binary.BigEndian.AppendUint64(value, uint64(r.time)))
 	for _, checkpoint := range r.further {
-		value = append(value, peer.Encode(checkpoint)...)
+		value = appendBytes(value, checkpoint)
 	}
 	return value
+}
+
+// newValue dates a head that has just been judged.
+func newValue(j Judged) []byte {
+	r := record{time: clock.Now().Unix(), body: body{Checkpoint: j.Head.Bytes()}}
+	if j.Bridge != nil {
+		r.Bridge = peer.Encode(j.Bridge)
+	}
+	return r.value()
+}
+
+// valueLike is value, but spares the copy if r was read from sent and has not changed.
+func (r record) valueLike(sent []byte) []byte {
+	s := parse(sent)
+	if s.time == r.time && len(s.further)+len(r.further) == 0 && bytes.Equal(s.Stamp, appendItem(nil, r.Stamp)) &&
+		bytes.Equal(s.Checkpoint, r.Checkpoint) && bytes.Equal(s.Bridge, r.Bridge) {
+		return sent
+	}
+	return r.value()
 }
 
 // isProven tells a bridge from CBOR's null.
@@ -153,7 +170,7 @@ func (k *Holder) entryOf(key, value []byte) feed.Entry {
 	if entry.HeadKey(best) == e.Key { // If not, it lacks the signature that names the record.
 		r.Checkpoint = best.Bytes()
 	}
-	e.Body = peer.Encode(r.body)
+	e.Body = r.appendTo(nil)
 	return e
 }
 

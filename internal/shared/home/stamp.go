@@ -25,7 +25,7 @@ type stamp struct {
 
 func stampID(b body, time *int64) head.ID {
 	b.Stamp = nil
-	data := append([]byte("treepollen copy 1\n"), peer.Encode(b)...)
+	data := b.appendTo([]byte("treepollen copy 1\n"))
 	if time != nil {
 		data = append(data, kv.Uint(*time)...)
 	}

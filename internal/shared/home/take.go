@@ -28,7 +28,7 @@ type checked struct {
 	// vouched is set if an auditor has sent or stamped it.
 	vouched bool
 	// hearsay is the bridge of a record that is not.
-	hearsay encoded
+	hearsay []byte
 	// to is where the bridge leads, if that was checked.
 	to *head.Tree
 }
@@ -86,7 +86,7 @@ func (k *Holder) check(l *layout, from string, offered replica.Record) (c checke
 }
 
 // endOf returns the larger tree of a bridge, or nil unless that is valid and has tree at one end.
-func endOf(tree head.Tree, bridge encoded) *head.Tree {
+func endOf(tree head.Tree, bridge []byte) *head.Tree {
 	b, err := peer.Decode[mirror.Bridge](bridge)
 	if err != nil || len(bridge) <= 1 || b.From != tree && b.To != tree || b.Check() != nil {
 		return nil
@@ -125,7 +125,7 @@ func (k *Holder) take(ctx context.Context, from string, records []replica.Record
 				o.Err = replica.ErrNotYet
 			}
 		}
-		o.Key, o.Value = r.Key, all[i].value()
+		o.Key, o.Value = r.Key, all[i].valueLike(r.Value)
 	}
 	spent := len(records) > 0 && k.isFull()
 	k.locked(func() {
