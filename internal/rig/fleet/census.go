@@ -1,7 +1,6 @@
 package fleet
 
 import (
-	"encoding/binary"
 	"hash/maphash"
 	"log/slog"
 	"path/filepath"
@@ -9,7 +8,6 @@ import (
 
 	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/shared/directory"
-	"keelstone.example/treepollen/internal/shared/feed"
 	"keelstone.example/treepollen/internal/shared/home"
 )
 
@@ -68,7 +66,7 @@ func (f *Fleet) countsMoves(n *node) bool {
 	return f.config.Plan.Scenario.Expect.MovedShares > 0 && n.Role == directory.Auditor
 }
 
-// eachCopy visits the records in a data folder: a spot and a head's key, with a value that begins with a time.
+// eachCopy visits each head in a data folder once.
 func eachCopy(data string, seed maphash.Seed, visit func(id uint64, came time.Time)) error {
 	if !exists(data) {
 		return nil
@@ -77,11 +75,12 @@ func eachCopy(data string, seed maphash.Seed, visit func(id uint64, came time.Ti
 	if err != nil {
 		return err
 	}
-	store.Scan(kv.Key(kv.SpaceHome), kv.End(kv.Key(kv.SpaceHome)), func(key, value []byte) bool {
-		if len(key) == 1+8+feed.KeySize {
-			visit(maphash.Bytes(seed, key), time.Unix(int64(binary.BigEndian.Uint64(value)), 0))
+	seen := map[uint64]bool{} // A relay may have a head in several segments.
+	for key, came := range home.Stored(store) {
+		if id := maphash.Bytes(seed, key[:]); !seen[id] {
+			seen[id] = true
+			visit(id, time.Unix(came, 0))
 		}
-		return true
-	})
+	}
 	return store.Close()
 }

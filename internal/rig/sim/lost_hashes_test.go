@@ -13,6 +13,7 @@ import (
 	"keelstone.example/treepollen/internal/rig/simlog"
 	"keelstone.example/treepollen/internal/shared/directory"
 	"keelstone.example/treepollen/internal/shared/feed"
+	"keelstone.example/treepollen/internal/shared/home"
 	"keelstone.example/treepollen/internal/shared/mirror"
 )
 
@@ -25,16 +26,21 @@ func foldedWorld(t *testing.T, auditors int, kind simlog.API) (*world, *simlog.L
 }
 
 func (w *world) dropRelaysCopies() {
+	const segmentKeySize = 14
 	for _, name := range w.relays {
 		w.Crash(name)
 		var b kv.Batch
 		w.Disk(name).Scan(kv.Key(kv.SpaceHome), kv.End(kv.Key(kv.SpaceHome)), func(key, _ []byte) bool {
-			if len(key) == 1+8+feed.KeySize {
+			if len(key) == 1+8+feed.KeySize || len(key) == 1+segmentKeySize {
 				b.Delete(slices.Clone(key))
 			}
 			return true
 		})
+		b.DeleteRange(kv.Key(kv.SpaceListing), kv.End(kv.Key(kv.SpaceListing)))
 		w.Disk(name).WriteSync(&b)
+		for key := range home.Stored(w.Disk(name)) {
+			w.t.Fatalf("%s still has the head %x", name, key)
+		}
 	}
 	for _, name := range w.relays {
 		w.Boot(name)

@@ -1,6 +1,7 @@
 package home
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -9,13 +10,17 @@ import (
 
 // Relays keep a proven head after its homes have folded it, in case all three lose their disks. Only then does an auditor take it back.
 
-// next is a pull's next request, in which an auditor leaves out a relay's folded heads, and a relay those that it has sifted. It needs the lock.
+// next is a pull's next request, in which an auditor leaves out a relay's folded heads, and a relay those that it has sifted.
+// Of an auditor's proven heads a relay asks only for the segments. It needs the lock.
 func (k *Holder) next(from string, p *replica.Pull) (request replica.Request, more bool) {
 	l := k.under
 	if request, more = p.Next(); request.Fetch != nil && !k.room.isLimited() && !l.isAuditor(from) && len(l.Auditors()) >= Copies {
 		request.Fetch.Floor = max(k.wholeAt(from, request.Fetch.Span.Shard).Add(-l.Timing().Window).Unix(), 0)
 	} else if request.Fetch != nil && slices.Contains(l.own, request.Fetch.Span.Shard) {
 		request.Fetch.Floor = max(request.Fetch.Floor, k.sifted.Below[from])
+	}
+	if request.Fetch != nil && k.room.isLimited() && l.isAuditor(from) && len(l.Auditors()) >= Copies {
+		request.Fetch.LongFloor = math.MaxInt64
 	}
 	return request, more
 }

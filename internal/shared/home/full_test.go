@@ -24,7 +24,7 @@ type pullCounter struct {
 func (n pullCounter) Call(ctx context.Context, to, method string, request []byte) ([]byte, error) {
 	reply, err := n.Network.Call(ctx, to, method, request)
 	if err == nil && method == string(pull) {
-		n.records.Add(int64(len(must.Get(peer.Decode[replica.Reply](reply)).Records)))
+		n.records.Add(int64(len(namedIn(must.Get(peer.Decode[replica.Reply](reply)).Records))))
 	}
 	return reply, err
 }

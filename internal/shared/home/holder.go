@@ -2,8 +2,9 @@
 //
 // The auditor that judged a head pushes its copies (keep.go). Whatever a holder misses, it pulls from the others
 // (links.go), by the rules of package replica. A holder that stays away gets a stand-in, which is one more holder.
-// A relay keeps the heads without a proof for good, and the proven ones while it has room (room.go).
-// Its door never reads them. Auditors fold proven heads, and then keep their hashes instead (hashes.go).
+// A relay keeps the heads without a proof for good. It gets the proven ones in segments (segment.go), and keeps those
+// while it has room (room.go). Its door never reads them.
+// Auditors fold proven heads, and then keep their hashes instead (hashes.go).
 package home
 
 import (
@@ -139,6 +140,7 @@ func (k *Holder) Run(ctx context.Context) {
 		running.Go(func() { k.tendRoom(ctx) })
 	} else {
 		running.Go(func() { k.emptyOutbox(ctx) })
+		running.Go(func() { k.tendOverdue(ctx) })
 	}
 	k.tendLinks(ctx)
 }

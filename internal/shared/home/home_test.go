@@ -82,6 +82,18 @@ func (h *homes) keep(k *Holder, signed head.Head) error {
 	return nil
 }
 
+// namedIn lists the heads of records, segments and headers.
+func namedIn(records []replica.Record) (keys []feed.Key) {
+	for _, r := range records {
+		if s, _ := parseSegment(r.Value); isSegment(r.Key) {
+			keys = slices.AppendSeq(keys, keysIn(s.names))
+		} else {
+			keys = append(keys, headKey(r.Key))
+		}
+	}
+	return keys
+}
+
 // bring gives a node a record as if it had pulled that.
 func (h *homes) bring(from, to string, r replica.Record) error {
 	k := h.holders[to]
@@ -115,7 +127,7 @@ func (h *homes) expectCopies() {
 	for _, key := range h.keys {
 		copies := 0
 		for name, k := range h.holders {
-			if _, held := k.Get(key); held {
+			if k.holds(key) {
 				copies++
 			}
 			if isAuditor(name) {
@@ -253,7 +265,7 @@ func TestRelaysMakeUpForAuditorsOutOfReachAndPassTheCopiesOn(t *testing.T) {
 		time.Sleep(3 * mendPause)
 		for name, k := range h.holders {
 			for _, key := range h.keys {
-				if _, held := k.Get(key); held != slices.Contains(k.layout().own, spotOfKey(key).Shard()) {
+				if held := k.holds(key); held != slices.Contains(k.layout().own, spotOfKey(key).Shard()) {
 					t.Fatalf("%s has size %d: %v", name, entry.SizeOf(key), held)
 				}
 			}
@@ -367,9 +379,9 @@ func TestAHomeThatWasOutOfReachIsOfferedOnlyWhatItMissed(t *testing.T) {
 			for _, k := range h.holders {
 				pull.Handle(k.env.Mux, func(ctx context.Context, from string, request replica.Request) (replica.Reply, error) {
 					reply, err := k.servePull(ctx, from, request)
-					for _, r := range reply.Records {
-						if from == "auditor-0" && slices.Contains(h.holders[from].layout().own, r.Key[0]) && !slices.Contains(h.keys[40:], headKey(r.Key)) {
-							t.Errorf("%s sends size %d, which came before the absence", k.env.Self, entry.SizeOf(headKey(r.Key)))
+					for _, key := range namedIn(reply.Records) {
+						if from == "auditor-0" && slices.Contains(h.holders[from].layout().own, spotOfKey(key).Shard()) && !slices.Contains(h.keys[40:], key) {
+							t.Errorf("%s sends size %d, which came before the absence", k.env.Self, entry.SizeOf(key))
 						}
 					}
 					return reply, err

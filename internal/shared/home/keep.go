@@ -3,7 +3,6 @@ package home
 import (
 	"bytes"
 	"context"
-	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -27,6 +26,8 @@ type push struct {
 	Known []byte `cbor:",omitempty"`
 	// Repeats is set if the holder may have some already, and Unhurried if no receipt waits for its sync.
 	Repeats, Unhurried bool `cbor:",omitempty"`
+	// InBulk is set if the sender is going to put the proven heads in segments.
+	InBulk bool `cbor:",omitempty"`
 }
 
 // shortfall gives the places of a push's records that found no room, and of its digests that the holder did not know.
@@ -75,6 +76,8 @@ type errand struct {
 	*Kept
 	stamped        replica.Record // for relays
 	proven, gained bool
+	// inBulk is set if relays get it in a segment.
+	inBulk bool
 	// A record that this node remembers gets a Value only for a holder that does not know its digest.
 	remembered  bool
 	digest      replica.Digest
@@ -86,13 +89,13 @@ type errand struct {
 
 // Keep puts heads on all the disks that a receipt counts on: three auditors', or relays' for those out of reach,
 // and not all in one zone. A head without a proof goes to 3+f relays first, and to no auditor if they refuse it,
-// or it could take the room of one that they have promised to keep. A proven one follows to the relays at leisure.
+// or it could take the room of one that they have promised to keep. A proven one follows to the relays at leisure, in a segment.
 func (k *Holder) Keep(ctx context.Context, heads []Judged) []Kept {
 	l, kept := k.layout(), make([]Kept, len(heads))
 	if !l.isAuditor(k.env.Self) {
 		return kept
 	}
-	errands := k.deposit(ctx, l, k.newErrands(heads, kept))
+	errands := k.deposit(ctx, l, k.newErrands(l, heads, kept))
 	k.keepAtAuditors(ctx, l, errands)
 	k.spread(ctx, l, slices.DeleteFunc(slices.Clone(errands), l.isSafe), directory.Relay, func(e *errand) int {
 		return max(l.relaysFor(len(l.withRole(directory.Auditor, e.took))), 1)
@@ -106,11 +109,13 @@ func (k *Holder) Keep(ctx context.Context, heads []Judged) []Kept {
 	return kept
 }
 
-func (k *Holder) newErrands(heads []Judged, kept []Kept) []*errand {
+func (k *Holder) newErrands(l *layout, heads []Judged, kept []Kept) []*errand {
 	errands, began := make([]*errand, len(heads)), time.Now()
+	// Relays that make up for auditors need each head by itself, to answer look-ups.
+	hasHomes := len(Of(l.Directory, 0, Copies, k.peers.isPrompt)) == Copies
 	for i, j := range heads {
 		e := &errand{began: began, Kept: &kept[i], judged: j, proven: j.Bridge != nil, took: make([]string, 0, Copies)}
-		e.Key = recordKey(entry.HeadKey(j.Head))
+		e.Key, e.inBulk = recordKey(entry.HeadKey(j.Head)), e.proven && hasHomes
 		errands[i], e.digest = e, replica.DigestFor(e.Key, appendState(nil, entry.SignersOf(j.Head.Bytes()), worthOf(j.Bridge)))
 	}
 	k.locked(func() {
@@ -166,9 +171,14 @@ func (k *Holder) keepAtAuditors(ctx context.Context, l *layout, errands []*erran
 		}
 	}
 	k.locked(func() { k.replica.Put(offers) })
+	var due []byte
 	for i, e := range offered {
 		e.IsNew, e.gained = offers[i].IsNew, offers[i].Gained
+		if e.gained && e.inBulk {
+			due = append(due, e.Key[spotSize:]...)
+		}
 	}
+	k.noteDue(due)
 	var syncing sync.WaitGroup
 	defer must.Wait(&syncing)
 	syncing.Go(k.sync)
@@ -260,6 +270,7 @@ func (k *Holder) deliver(ctx context.Context, l *layout, to string, errands []*e
 				p.Known, known = append(p.Known, e.digest[:]...), append(known, e)
 			} else {
 				p.Records, p.Repeats, whole = append(p.Records, l.recordFor(to, e)), p.Repeats || !e.IsNew, append(whole, e)
+				p.InBulk = p.InBulk || e.inBulk && e.gained && l.isAuditor(to)
 			}
 		}
 		short, err := k.send(ctx, to, p, limit)
@@ -345,18 +356,23 @@ func (k *Holder) serveKeep(ctx context.Context, from string, p push) (short shor
 		k.replica.Put(offers)
 	}, func() {})
 	if err != nil {
-		if !errors.Is(err, replica.ErrNotYet) {
+		if isForgery(err) {
 			k.env.Bans.Forged(from)
 		}
 		return short, err
 	}
+	var due []byte
 	for i, o := range offers {
 		if o.Err != nil {
 			short.Refused = append(short.Refused, places[i])
 		} else if o.Gained && bytes.IndexByte(l.own, o.Key[0]) < 0 {
 			k.peers.standIn()
 		}
+		if o.Gained && p.InBulk && parse(o.Value).isProven() {
+			due = append(due, o.Key[spotSize:]...)
+		}
 	}
+	k.noteDue(due)
 	if short.Unknown = k.unknown(p.Known); !p.Unhurried {
 		k.sync()
 	}

@@ -65,6 +65,6 @@ func holdersOnDisks(b *testing.B, log head.LogConfig, budget int64) map[string]*
 			return holders[name].Run
 		})
 	}
-	time.Sleep(time.Second)
+	time.Sleep(mendPause) // They first compare.
 	return holders
 }

@@ -80,8 +80,8 @@ func TestARelayDropsItsOldestProvenHeadsOnlyBesideThreeAuditors(t *testing.T) {
 			time.Sleep(mendPause)
 			for range 2 {
 				_, hasOpen := h.holders["relay-0"].Get(entry.HeadKey(open))
-				_, hasOldest := h.holders["relay-0"].Get(h.keys[0])
-				_, hasNewest := h.holders["relay-0"].Get(h.keys[199])
+				hasOldest := h.holders["relay-0"].holds(h.keys[0])
+				hasNewest := h.holders["relay-0"].holds(h.keys[199])
 				if !hasOpen || hasOldest != away || !hasNewest {
 					t.Errorf("an auditor is away: %v. The relay has the unproven: %v, the oldest: %v, the newest: %v", away, hasOpen, hasOldest, hasNewest)
 				}

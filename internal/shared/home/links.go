@@ -297,7 +297,11 @@ func (n *link) visit(ctx context.Context) error {
 		return errOtherEdition
 	}
 	now := cause{life: w.Life, duty: l.duty, owed: w.Owed}
-	n.peers.with(n.name, func(*acquaintance) { now.doubts = n.peers.doubts })
+	n.peers.with(n.name, func(a *acquaintance) {
+		if now.doubts = n.peers.doubts; !l.isAuditor(n.name) {
+			now.owed = a.owed // The relay may have missed the proof of a head that it keeps.
+		}
+	})
 	wanted, awaited := n.business()
 	began := time.Now()
 	if !wanted && now == n.compared && began.Before(n.reviewAt) && (w.Unsure == n.unsure || n.isSure()) {

@@ -1,6 +1,7 @@
 package home
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -8,6 +9,7 @@ import (
 
 	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/must"
+	"keelstone.example/treepollen/internal/shared/replica"
 )
 
 const (
@@ -49,11 +51,38 @@ func (k *Holder) emptyOutbox(ctx context.Context) {
 		errands := o.errands
 		o.errands = nil
 		o.mu.Unlock()
-		k.stampErrands(errands)
-		for _, to := range k.enqueue(errands) {
+		var inBulk []replica.Record
+		for _, e := range errands {
+			if e.inBulk {
+				inBulk = append(inBulk, e.Record)
+			}
+		}
+		k.stampErrands(slices.DeleteFunc(slices.Clone(errands), (*errand).isOnlyInBulk))
+		slices.SortFunc(errands, func(a, b *errand) int { return cmp.Compare(a.Key[0], b.Key[0]) })
+		for _, to := range k.enqueue(append(errands, k.seal(inBulk)...)) {
 			sending.Go(func() { k.drain(ctx, to) })
 		}
 	}
+}
+
+// isOnlyInBulk is false for a head that may replace a relay's copy without a proof, and so free its room.
+func (e *errand) isOnlyInBulk() bool { return e.inBulk && e.IsNew }
+
+// seal makes segments of heads' records and stores their headers. It returns their errands.
+func (k *Holder) seal(records []replica.Record) []*errand {
+	segments := newSegments(records)
+	k.stampSegments(segments)
+	errands, headers := make([]*errand, len(segments)), make([]replica.Offer, len(segments))
+	for i, whole := range segments {
+		s, _ := parseSegment(whole.Value) // It was just made.
+		headers[i].Record = replica.Record{Key: whole.Key, Value: s.header}
+		errands[i] = &errand{Record: headers[i].Record, Kept: &Kept{IsNew: true}, stamped: whole, proven: true, took: []string{k.env.Self}}
+		if !slices.Contains(k.layout().own, whole.Key[0]) {
+			k.peers.standIn()
+		}
+	}
+	k.locked(func() { k.replica.Put(headers) })
+	return errands
 }
 
 // enqueue takes errands in order, and names the holders whose queues are new.
@@ -67,7 +96,7 @@ func (k *Holder) enqueue(errands []*errand) (begun []string) {
 			holders = slices.Concat(l.edition.Holders[shard].Present, l.standIns(shard, lost))
 		}
 		for _, to := range holders {
-			if slices.Contains(e.took, to) {
+			if slices.Contains(e.took, to) || e.isOnlyInBulk() && !l.isAuditor(to) {
 				continue
 			}
 			if o.queues[to] == nil {

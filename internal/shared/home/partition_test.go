@@ -1,6 +1,7 @@
 package home
 
 import (
+	"bytes"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"keelstone.example/treepollen/internal/machine/bubble"
 	"keelstone.example/treepollen/internal/shared/entry"
 	"keelstone.example/treepollen/internal/shared/feed"
+	"keelstone.example/treepollen/internal/shared/replica"
 )
 
 func (h *homes) cut(side ...string) {
@@ -24,11 +26,29 @@ func (h *homes) put(at string, size int64) (feed.Key, error) {
 
 func (h *homes) holding(key feed.Key) (names []string) {
 	for name, k := range h.holders {
-		if _, held := k.Get(key); held {
+		if k.holds(key) {
 			names = append(names, name)
 		}
 	}
 	return names
+}
+
+// holds is Get, but also looks for a head that verifies in the segments of its shard.
+func (k *Holder) holds(key feed.Key) bool {
+	_, held := k.Get(key)
+	at := recordKey(key)
+	k.disk.Scan(at[:1], func(stored, value []byte) bool {
+		s, _ := parseSegment(value)
+		held = held || slices.ContainsFunc(s.records(), func(r replica.Record) bool {
+			if !bytes.Equal(r.Key, at) {
+				return false
+			}
+			_, _, err := k.layout().open(key, parse(r.Value).Checkpoint)
+			return err == nil && isProven(r.Value)
+		})
+		return !held && stored[0] == at[0]
+	})
+	return held
 }
 
 func TestACutOffHomeDoesNotDenyAHead(t *testing.T) {

@@ -114,12 +114,12 @@ func (k *Holder) step(ctx context.Context, name string, p *replica.Pull, s *siev
 	// After a partition or an edition, several peers bring the same records at once.
 	brought := len(reply.Records)
 	var void []replica.Record
-	reply.Records = slices.DeleteFunc(slices.DeleteFunc(reply.Records, k.has), func(r replica.Record) (isVoid bool) {
-		if isVoid = k.isVoid(name, r); isVoid {
-			void = append(void, r)
-		}
-		return isVoid
-	})
+	if reply.Records, void, err = k.sift(ctx, name, slices.DeleteFunc(reply.Records, k.has), endTurn); err != nil {
+		endTurn()
+		k.env.Bans.Forged(name)
+		k.locked(p.Fail)
+		return false, err
+	}
 	wasted := time.Duration(brought-len(reply.Records)) * checkTime
 	put := func(offers []replica.Offer) {
 		refills := k.room.spent && k.refillsForAbsentAuditors(name, request.Fetch)
@@ -131,11 +131,21 @@ func (k *Holder) step(ctx context.Context, name string, p *replica.Pull, s *siev
 			k.refused[name] += refused
 		}
 	}
-	for _, o := range k.take(ctx, name, reply.Records, put, endTurn) {
-		if o.Gained {
-			k.pulled.Add(1)
-		} else {
+	var proofs []replica.Record
+	for i, o := range k.take(ctx, name, reply.Records, put, endTurn) {
+		if !o.Gained {
 			wasted += checkTime
+		} else if !isSegment(o.Key) {
+			k.pulled.Add(1)
+		}
+		if o.Err == nil && !isProven(reply.Records[i].Value) && isProven(o.Value) {
+			proofs = append(proofs, o.Record)
+		}
+	}
+	// A relay asks auditors for no single proven head, so it would keep its own without a proof.
+	if len(proofs) > 0 && !k.room.isLimited() && !k.layout().isAuditor(name) {
+		if _, failure := k.send(ctx, name, push{Records: k.stamp(proofs), Repeats: true}, relayLimit); err == nil && failure != nil {
+			return false, failure
 		}
 	}
 	k.charge(name, wasted)
@@ -180,10 +190,30 @@ func (k *Holder) servePull(ctx context.Context, from string, request replica.Req
 	}
 	began := time.Now()
 	if !k.room.isLimited() && !k.layout().isAuditor(from) {
-		reply.Records = k.stamp(reply.Records)
+		k.stampPage(&reply)
 	}
 	k.charge(from, spent+time.Since(began))
 	return reply, err
+}
+
+// stampPage makes an auditor's page fit for a relay. It ends early if its headers become large segments.
+func (k *Holder) stampPage(page *replica.Reply) {
+	var heads, segments []replica.Record
+	size := 0
+	for _, r := range page.Records {
+		if size >= 2*maxTransfer {
+			page.Next = r.Key
+			break
+		}
+		if !isSegment(r.Key) {
+			heads = append(heads, r)
+		} else if r.Value = k.remake(r.Value); r.Value != nil {
+			segments = append(segments, r)
+		}
+		size += len(r.Value)
+	}
+	k.stampSegments(segments)
+	page.Records = append(k.stamp(heads), segments...)
 }
 
 // timed is locked, and says for how long.

@@ -177,7 +177,7 @@ func (k *Holder) entryOf(key, value []byte) feed.Entry {
 // rules tell the replica what records mean.
 type rules struct{ *room }
 
-// State leaves out the time, the stamp and how far the bridge leads: one is as good as another.
+// State leaves out the time, the stamp and how far the bridge leads: one is as good as another. A segment has none.
 func (rules) State(dst, value []byte) []byte {
 	r := parse(value)
 	return appendState(dst, r.signers(), r.worth())
@@ -195,6 +195,9 @@ func appendState(dst []byte, signers entry.Signers, proof worth) []byte {
 
 // Merge unites the signatures, and prefers the better proof.
 func (rules) Merge(own, other []byte) []byte {
+	if isSegmentValue(own) {
+		return own
+	}
 	merged, lesser := parse(own), parse(other)
 	gains := lesser.worth() > merged.worth()
 	if gains {
@@ -210,10 +213,13 @@ func (rules) Merge(own, other []byte) []byte {
 	return merged.value()
 }
 
-// Height is the time of a proven head. No node does without another.
+// isProven reports whether a value is a segment, or a head with a proof.
+func isProven(value []byte) bool { return isSegmentValue(value) || parse(value).isProven() }
+
+// Height is the time of what is proven. No node does without anything else.
 func (rules) Height(value []byte) int64 {
-	if r := parse(value); r.isProven() {
-		return r.time
+	if isProven(value) {
+		return timeOf(value)
 	}
 	return math.MaxInt64
 }

@@ -53,10 +53,10 @@ func (r *room) HasRoom(offered replica.Record, pulled bool) bool {
 	if !r.isLimited() {
 		return true
 	}
-	rec := parse(offered.Value)
-	if rec.isProven() {
+	if isProven(offered.Value) {
 		return !r.spent || !r.isCrowded()
 	}
+	rec := parse(offered.Value)
 	limit, own := r.budget/openShare, r.openByLog[entry.LogOf(headKey(offered.Key))]+rec.openSize()
 	if pulled {
 		return r.open+rec.openSize() <= limit && own <= limit*2/3
@@ -75,9 +75,10 @@ func (r *room) Changed(key, from, to []byte) {
 }
 
 func (r *room) charge(key, value []byte, sign int64) {
-	if rec := parse(value); rec.isProven() {
-		r.proven += sign * int64(keySize+len(value))
+	if isProven(value) {
+		r.proven += sign * int64(len(key)+len(value))
 	} else if value != nil {
+		rec := parse(value)
 		r.open += sign * rec.openSize()
 		r.openByShard[key[0]] += sign
 		r.openByLog[entry.LogOf(headKey(key))] += sign * rec.openSize()
@@ -110,18 +111,32 @@ func (k *Holder) tendRoom(ctx context.Context) {
 		if !k.isCrowded() || k.lacksAuditors(k.layout()) {
 			continue
 		}
-		floor := k.floorForRoom()
-		k.locked(func() {
-			writeNote(k.env.Store, floorKey, max(floor, min(k.floor(), clock.Now().Unix())))
-			floor = k.floor()
-			k.replica.SetFloor(floor)
-		})
-		var pacer clock.Pacer
-		k.sweep(func(height int64) bool { return height < floor }, func(_, value []byte) bool { return rules{}.Height(value) < floor }, func() bool {
-			pacer.Pace()
-			return ctx.Err() == nil
-		})
+		for more := true; more && ctx.Err() == nil; {
+			more = k.dropOldest(ctx)
+		}
 	}
+}
+
+// dropOldest takes one step towards a quarter of the proven heads' room being free, and reports whether to take another.
+func (k *Holder) dropOldest(ctx context.Context) (more bool) {
+	// A floor is found by the number of records, and segments differ in size.
+	const mostAtOnce = 1.0 / 8
+	var floor, before int64
+	wanted := k.room.budget / provenShare * 3 / 4
+	k.locked(func() {
+		before = k.room.proven
+		floor = k.replica.FloorUnder(min(float64(before-wanted)/float64(max(before, 1)), mostAtOnce))
+		writeNote(k.env.Store, floorKey, min(max(floor, k.floor()), clock.Now().Unix()))
+		floor = k.floor()
+		k.replica.SetFloor(floor)
+	})
+	var pacer clock.Pacer
+	k.sweep(func(height int64) bool { return height < floor }, func(_, value []byte) bool { return rules{}.Height(value) < floor }, func() bool {
+		pacer.Pace()
+		return ctx.Err() == nil
+	})
+	k.locked(func() { more = wanted < k.room.proven && k.room.proven < before })
+	return more && !k.lacksAuditors(k.layout())
 }
 
 // lacksAuditors reports whether some shard of this relay has fewer than three complete auditors.
@@ -140,15 +155,4 @@ func (k *Holder) isFullForAbsentAuditors() bool {
 // isFull reports whether this is a relay that takes no more proven heads.
 func (k *Holder) isFull() bool {
 	return k.room.isLimited() && k.isCrowded() && k.env.Store.Size() > k.env.Budget()
-}
-
-// floorForRoom is the time that leaves about a quarter of the proven heads' room free, if that is full.
-func (k *Holder) floorForRoom() (floor int64) {
-	k.locked(func() {
-		if k.room.isCrowded() {
-			excess := k.room.proven - k.room.budget/provenShare*3/4
-			floor = k.replica.FloorUnder(float64(excess) / float64(k.room.proven))
-		}
-	})
-	return min(floor, clock.Now().Unix())
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/shared/entry"
@@ -13,7 +14,7 @@ import (
 	"keelstone.example/treepollen/internal/shared/replica"
 )
 
-// Keys of any other length than a record's are notes.
+// Keys of any other length than a record's or a segment's are notes.
 func noteKey(name string) []byte { return kv.Key(kv.SpaceHome, []byte(name)) }
 
 // readNote gives the zero value for a note that is missing.
@@ -41,7 +42,7 @@ func (d *disk) Get(key []byte) ([]byte, bool) { return d.store.Get(kv.Key(kv.Spa
 
 func (d *disk) Scan(lo []byte, visit func(key, value []byte) bool) {
 	d.store.Scan(kv.Key(kv.SpaceHome, lo), kv.End(kv.Key(kv.SpaceHome)), func(key, value []byte) bool {
-		return len(key) != 1+keySize || len(value) < timeSize || visit(key[1:], value)
+		return len(key) != 1+keySize && !isSegment(key[1:]) || len(value) < timeSize || visit(key[1:], value)
 	})
 }
 
@@ -134,8 +135,8 @@ func (k *Holder) recordsOfSize(log head.LogID, size int64, after feed.Key, limit
 // sweep shows goes each record of a wanted height in turn, and deletes those for which it returns true. It reads no others.
 // It calls rest after each page, and stops if that returns false.
 func (k *Holder) sweep(wanted func(height int64) bool, goes func(key, value []byte) bool, rest func() bool) {
-	// A page has so many listings, of which one whose record is read counts for readCost.
-	const pageSize, readCost = 8192, 32
+	// A page has so many listings, of which one whose record is read counts for readCost, and a segment for more.
+	const pageSize, readCost, bytesForOne = 8192, 32, 256
 	for unread := true; unread; {
 		k.locked(func() { unread = k.replica.Prepare() })
 	}
@@ -152,7 +153,7 @@ func (k *Holder) sweep(wanted func(height int64) bool, goes func(key, value []by
 			}
 			seen += readCost
 			if value, held := k.disk.Get(key); held && goes(key, value) {
-				going = append(going, replica.Record{Key: slices.Clone(key), Value: value})
+				going, seen = append(going, replica.Record{Key: slices.Clone(key), Value: value}), seen+len(value)/bytesForOne
 			}
 			return true
 		})
@@ -175,8 +176,11 @@ func (k *Holder) Fold(folds func(feed.Entry) bool, rest func() bool) {
 // FoldOf is Fold for the copies without a proof, and for the proven ones that came at a wanted time.
 func (k *Holder) FoldOf(wanted func(came int64) bool, folds func(feed.Entry) bool, rest func() bool) {
 	k.dropHearsay()
-	noted := false
+	noted, oldest := false, clock.Now().Add(-k.layout().Timing().Window).Unix()
 	k.sweep(func(height int64) bool { return height == math.MaxInt64 || wanted(height) }, func(key, value []byte) bool {
+		if isSegment(key) {
+			return timeOf(value) < oldest && len(k.env.Directory.Get().Auditors()) >= Copies
+		}
 		goes := folds(k.entryOf(key, value)) && len(k.env.Directory.Get().Auditors()) >= Copies
 		if goes && !noted {
 			k.noteFolded()

@@ -151,7 +151,9 @@ func (s *Stranded) scan(d *directory.Directory) (samples []sample) {
 		public, _ := entry.Decode(r.Body) // It was verified when it came.
 		return look(r.Key, record{body: body{Checkpoint: public.Checkpoint}}, -1)
 	})
-	s.copies.disk.Scan(nil, func(key, value []byte) bool { return look(headKey(key), parse(value), int(key[0])) })
+	s.copies.disk.Scan(nil, func(key, value []byte) bool {
+		return isSegment(key) || look(headKey(key), parse(value), int(key[0])) // A segment needs no log's key to reach a new disk.
+	})
 	s.public.Scan([]byte{entry.KindEvidence}, []byte{entry.KindEvidence + 1}, func(r feed.Record) bool {
 		if _, err := evidence.Parse(d.Known(), r.Body); lacksKey(err) {
 			var piece struct{ Origin string }

@@ -3,6 +3,7 @@ package home
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 
 	"keelstone.example/treepollen/head"
@@ -120,12 +121,17 @@ func (k *Holder) take(ctx context.Context, from string, records []replica.Record
 	for i, r := range records {
 		pacer.Pace()
 		o := &offers[i]
+		if o.Key = r.Key; isSegment(r.Key) {
+			all[i].vouched = true
+			o.Value, o.Err = k.takeSegment(ctx, l, from, r)
+			continue
+		}
 		if all[i], o.Err = k.check(l, from, r); o.Err == nil && !all[i].vouched {
 			if endTurn(); k.unstamped.Wait(ctx, from, 1) != nil {
 				o.Err = replica.ErrNotYet
 			}
 		}
-		o.Key, o.Value = r.Key, all[i].valueLike(r.Value)
+		o.Value = all[i].valueLike(r.Value)
 	}
 	spent := len(records) > 0 && k.isFull()
 	k.locked(func() {
@@ -148,6 +154,8 @@ func (k *Holder) take(ctx context.Context, from string, records []replica.Record
 	}
 	return offers
 }
+
+func isForgery(err error) bool { return err != nil && !errors.Is(err, replica.ErrNotYet) }
 
 func (k *Holder) isCrowded() (crowded bool) {
 	k.locked(func() { crowded = k.room.isCrowded() })

@@ -1,6 +1,7 @@
 package home
 
 import (
+	"context"
 	"maps"
 	"math"
 	"slices"
@@ -10,10 +11,13 @@ import (
 	"keelstone.example/treepollen/internal/shared/replica"
 )
 
-// isVoid finds a folded head whose stamp has ended with its key. No auditor gives a new stamp, and a relay
-// would keep it as unproven, in the room of possible forks.
+// isVoid finds a segment or a folded head whose stamp has ended with its key. A relay could not tell the one from
+// a liar's, and would keep the other as unproven, in the room of possible forks.
 func (k *Holder) isVoid(from string, offered replica.Record) bool {
 	l := k.layout()
+	if _, ok := parseSegment(offered.Value); ok && isSegment(offered.Key) {
+		return !l.isAuditor(from) && k.signerOf(l, offered) == ""
+	}
 	if !k.room.isLimited() || l.isAuditor(from) || len(l.Auditors()) < Copies {
 		return false
 	}
@@ -23,6 +27,26 @@ func (k *Holder) isVoid(from string, offered replica.Record) bool {
 	}
 	_, stamped := k.stampOf(l.Directory, r.body)
 	return !stamped
+}
+
+// sift parts the void records from the rest. An auditor takes a void segment's heads on the relay's word, and it
+// stays among the rest if some cannot be taken yet.
+func (k *Holder) sift(ctx context.Context, from string, records []replica.Record, endTurn func()) (rest, void []replica.Record, err error) {
+	for _, r := range records {
+		isVoid := k.isVoid(from, r)
+		if isVoid && !k.room.isLimited() {
+			if err = k.open(ctx, from, r, endTurn); isForgery(err) {
+				return nil, nil, err
+			}
+			isVoid = err == nil
+		}
+		if isVoid {
+			void = append(void, r)
+		} else {
+			rest = append(rest, r)
+		}
+	}
+	return rest, void, nil
 }
 
 var siftedKey = noteKey("sifted")

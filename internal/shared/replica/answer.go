@@ -36,6 +36,8 @@ type Fetch struct {
 	Span  Span
 	Have  []Digest
 	Floor int64 `cbor:",omitempty"`
+	// LongFloor is a further floor, for the keys that are longer than a stem.
+	LongFloor int64 `cbor:",omitempty"`
 }
 
 // Summary is what a node says of one shard.
@@ -112,7 +114,7 @@ func (r *Replica) page(f Fetch) Reply {
 		have[digest] = true
 	}
 	// An empty disk wants all, and gets a plain stream.
-	scan, wantsAll := r.config.Disk.ScanListings, len(have) == 0 && f.Floor == 0
+	scan, wantsAll := r.config.Disk.ScanListings, len(have) == 0 && f.Floor == 0 && f.LongFloor == 0
 	if wantsAll {
 		scan = r.config.Disk.Scan
 	}
@@ -123,7 +125,8 @@ func (r *Replica) page(f Fetch) Reply {
 			break
 		}
 		if !wantsAll {
-			if l := decodeListing(value); isBelow(f.Floor, l.height) || have[l.digest()] {
+			l := decodeListing(value)
+			if isBelow(f.Floor, l.height) || len(key) > r.config.Stem && isBelow(f.LongFloor, l.height) || have[l.digest()] {
 				continue
 			}
 			value, _ = r.config.Disk.Get(key)

@@ -94,7 +94,7 @@ func (p *Pull) Next() (Request, bool) {
 	span.To = nil
 	have, end := p.r.digestsIn(*span)
 	span.To = end
-	return Request{Fetch: &Fetch{*span, have, p.r.floor}}, true
+	return Request{Fetch: &Fetch{Span: *span, Have: have, Floor: p.r.floor}}, true
 }
 
 // Forgo has the fetch that Next has just returned leave out all that any floor can. The shard counts as lacking those records.
