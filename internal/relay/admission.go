@@ -30,7 +30,7 @@ const (
 	leastPace = 20
 	// A client that has lately added fewHeads more than others brings bulk.
 	fewHeads = 64
-	// Heads leave the spool only as the road takes them, spooledWork ahead. More would make new clients wait.
+	// Heads that got "retry" unread are read only as the road takes them, spooledWork ahead. More would make new clients wait.
 	spooledWork = 2 * time.Second
 	// The spool has one part in spoolShare of the disk budget.
 	spoolShare = 4
@@ -49,11 +49,6 @@ func trickles(load mix.Load, isBulk bool) bool {
 
 func isInTime(load mix.Load, isBulk bool) bool {
 	return fits(load.Waiting+load.Uncrowded, 0, max(load.Pace, leastPace)*(longestWait-load.Oldest).Seconds(), isBulk)
-}
-
-// keeps reports whether there is room for a client's heads that got "retry" unread. They fill only what acknowledged heads leave.
-func keeps(load mix.Load, isBulk bool) bool {
-	return fits(load.Waiting+load.Spare, load.WaitingBulk+load.SpareBulk, load.Pace*acknowledgedWork.Seconds(), isBulk)
 }
 
 // fits reports whether a client may add to so many heads, of which some are bulk.
@@ -77,11 +72,11 @@ func retryAfter(load mix.Load) time.Duration {
 func (r *Relay) Takes(client netip.Addr) bool { return r.takes(0, r.isBulk(client, 0)) }
 
 // Keeps implements intake.Backend.
-func (r *Relay) Keeps(client netip.Addr) bool {
-	if !client.IsValid() {
-		return r.mix.HasFewSpares(max(int(r.load().Pace*spooledWork.Seconds()), fewHeads))
-	}
-	return keeps(r.load(), r.isBulk(client, 0))
+func (r *Relay) Keeps() (ofClients, ofFlooders bool) {
+	load := r.load()
+	most := max(int(load.Pace*spooledWork.Seconds()), fewHeads)
+	ofClients = r.mix.HasFewSpares(most)
+	return ofClients, ofClients && load.SpareBulk < most
 }
 
 // Spool implements intake.Backend.

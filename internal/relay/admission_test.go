@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -19,73 +20,81 @@ import (
 	"keelstone.example/treepollen/internal/shared/api"
 )
 
-// A welcome is what the door's two rules make of a client, from the best to the worst.
-type welcome int
-
-const (
-	acknowledge     welcome = iota
-	acknowledgeOnly         // but a head that got "retry" unread must wait
-	mixOnly                 // "retry", but its heads are read and go up
-	turnAway
-)
-
-func welcomeOf(load mix.Load, isBulk bool) welcome {
-	switch {
-	case acknowledges(load, isBulk) && keeps(load, isBulk):
-		return acknowledge
-	case acknowledges(load, isBulk):
-		return acknowledgeOnly
-	case keeps(load, isBulk):
-		return mixOnly
-	}
-	return turnAway
-}
-
 func TestWelcome(t *testing.T) {
 	road := func(waiting, waitingBulk, spare, spareBulk int) mix.Load {
 		return mix.Load{Waiting: waiting, WaitingBulk: waitingBulk, Spare: spare, SpareBulk: spareBulk, Pace: 1000, HasRoad: true}
 	}
 	for name, c := range map[string]struct {
 		load        mix.Load
-		usual, bulk welcome
+		usual, bulk bool
 	}{
-		"an outage":                     {mix.Load{Waiting: 300_000, Spare: 1e7, Pace: 1000, Outage: true}, acknowledgeOnly, turnAway},
-		"a long outage":                 {mix.Load{Waiting: 360_000, Pace: 1000, Outage: true}, turnAway, turnAway},
-		"a road that has just stalled":  {mix.Load{Waiting: 180_000, Pace: 1000}, turnAway, turnAway},
-		"a road that takes nothing":     {mix.Load{Waiting: 600}, turnAway, turnAway},
-		"a wait for a crowd":            {mix.Load{Uncrowded: 100_000, Pace: 1000}, acknowledge, acknowledge},
-		"too many for one crowd":        {mix.Load{Uncrowded: 360_000, Pace: 1000}, mixOnly, mixOnly},
-		"a flood that has waited long":  {mix.Load{Waiting: 100_000, WaitingBulk: 100_000, Oldest: 5 * time.Minute, Pace: 1000}, mixOnly, turnAway},
-		"one head that has waited long": {mix.Load{Waiting: 1, Oldest: time.Hour, Pace: 1000}, acknowledge, acknowledge},
-		"a road that barely moved":      {mix.Load{Waiting: api.MaxHeads, Pace: 0.1, HasRoad: true}, acknowledge, acknowledge},
-		"calm":                          {road(2000, 1000, 0, 0), acknowledge, acknowledge},
-		"a flood":                       {road(91_000, 90_000, 0, 0), acknowledge, turnAway},
-		"a flood that came at once":     {road(180_100, 180_000, 1e7, 1e7), acknowledge, turnAway},
-		"a flood of nearly six minutes": {road(359_999, 359_899, 1e7, 1e7), acknowledge, turnAway},
-		"a minute's work":               {road(60_000, 0, 0, 0), acknowledge, acknowledge},
-		"that and a flood":              {road(60_000, 0, 1e7, 1e7), acknowledge, acknowledgeOnly},
-		"nearly three minutes' work":    {road(179_999, 0, 0, 0), acknowledge, turnAway},
-		"three minutes' work":           {road(180_000, 0, 0, 0), turnAway, turnAway},
-		"three minutes with spare work": {road(30_000, 0, 150_000, 0), acknowledgeOnly, acknowledgeOnly},
-		"only spare work":               {road(0, 0, 1e7, 0), acknowledgeOnly, acknowledgeOnly},
+		"an outage":                     {mix.Load{Waiting: 300_000, Spare: 1e7, Pace: 1000, Outage: true}, true, false},
+		"a long outage":                 {mix.Load{Waiting: 360_000, Pace: 1000, Outage: true}, false, false},
+		"a road that has just stalled":  {mix.Load{Waiting: 180_000, Pace: 1000}, false, false},
+		"a road that takes nothing":     {mix.Load{Waiting: 600}, false, false},
+		"a wait for a crowd":            {mix.Load{Uncrowded: 100_000, Pace: 1000}, true, true},
+		"too many for one crowd":        {mix.Load{Uncrowded: 360_000, Pace: 1000}, false, false},
+		"a flood that has waited long":  {mix.Load{Waiting: 100_000, WaitingBulk: 100_000, Oldest: 5 * time.Minute, Pace: 1000}, false, false},
+		"one head that has waited long": {mix.Load{Waiting: 1, Oldest: time.Hour, Pace: 1000}, true, true},
+		"a road that barely moved":      {mix.Load{Waiting: api.MaxHeads, Pace: 0.1, HasRoad: true}, true, true},
+		"calm":                          {road(2000, 1000, 0, 0), true, true},
+		"a flood":                       {road(91_000, 90_000, 0, 0), true, false},
+		"a flood that came at once":     {road(180_100, 180_000, 1e7, 1e7), true, false},
+		"a flood of nearly six minutes": {road(359_999, 359_899, 1e7, 1e7), true, false},
+		"a minute's work":               {road(60_000, 0, 0, 0), true, true},
+		"that and a flood":              {road(60_000, 0, 1e7, 1e7), true, true},
+		"nearly three minutes' work":    {road(179_999, 0, 0, 0), true, false},
+		"three minutes' work":           {road(180_000, 0, 0, 0), false, false},
+		"three minutes with spare work": {road(30_000, 0, 150_000, 0), true, true},
+		"only spare work":               {road(0, 0, 1e7, 0), true, true},
 	} {
-		if usual, bulk := welcomeOf(c.load, false), welcomeOf(c.load, true); usual != c.usual || bulk != c.bulk {
-			t.Errorf("%s: got %d and for bulk %d, want %d and %d", name, usual, bulk, c.usual, c.bulk)
+		if usual, bulk := acknowledges(c.load, false), acknowledges(c.load, true); usual != c.usual || bulk != c.bulk {
+			t.Errorf("%s: got %v and for bulk %v, want %v and %v", name, usual, bulk, c.usual, c.bulk)
 		}
 	}
 }
 
 func TestAFloodThatOvershootsItsHalfKeepsNobodyElseOut(t *testing.T) {
 	load := mix.Load{Waiting: 1e7, WaitingBulk: 1e7 - 100, Spare: 1e7, SpareBulk: 1e7, Pace: 1000, HasRoad: true}
-	usual, bulk := welcomeOf(load, false), welcomeOf(load, true)
-	if usual == turnAway || bulk != turnAway {
-		t.Fatalf("got %d and for bulk %d, want %d and %d", usual, bulk, acknowledge, turnAway)
+	usual, bulk := acknowledges(load, false), acknowledges(load, true)
+	if bulk {
+		t.Fatal("the flood is still acknowledged")
 	}
 	var symptom error
-	if usual == mixOnly {
+	if !usual {
 		symptom = errors.New("an ordinary client is told to retry")
 	}
 	knownbug.Expect(t, "K481", symptom)
+}
+
+func TestUnreadHeadsAreTakenOnlyAsTheRoadTakesThem(t *testing.T) {
+	inWorld(t, roomyBudget, func(t *testing.T, w *world) {
+		const pace, lead = 50, 100
+		load := mix.Load{Waiting: 1e7, WaitingBulk: 1e7, Pace: pace, HasRoad: true}
+		w.door.load = func() mix.Load { return load }
+		for spare, want := range map[int]bool{lead - 1: true, lead: false, 1e7: false} {
+			load.Spare, load.SpareBulk = spare, spare
+			if ofClients, ofFlooders := w.door.Keeps(); !ofClients || ofFlooders != want {
+				t.Errorf("behind %d of a flood, there is room for clients: %v; for flooders: %v", spare, ofClients, ofFlooders)
+			}
+		}
+		load.Spare, load.SpareBulk = 0, 0
+		hasRoom := func() bool {
+			ofClients, ofFlooders := w.door.Keeps()
+			return ofClients || ofFlooders
+		}
+		ended, end := context.WithCancel(t.Context())
+		end()
+		taken := int64(0)
+		for ; hasRoom() && taken < 10*lead; taken++ {
+			w.door.Admit(ended, intake.HandIn{Heads: []head.Head{w.open(w.log.Sign(oldSize + taken))}, Among: 1})
+		}
+		if taken != lead {
+			t.Errorf("%d heads were taken at once", taken)
+		}
+		w.traffic()
+		w.within(30*time.Second, "there is room again", hasRoom)
+	})
 }
 
 func TestTheTallyFindsFloodersInAnyCrowdAndForgetsThem(t *testing.T) {

@@ -20,7 +20,7 @@ func TestLessStrainNeverGivesAWorseWelcome(t *testing.T) {
 		waiting, spare, isBulk := part(1e5), part(1e6), part(1) == 0
 		more.Waiting, more.Spare = more.WaitingBulk+waiting, more.SpareBulk+spare
 		less.Waiting, less.Spare = less.WaitingBulk+part(waiting), less.SpareBulk+part(spare)
-		if welcomeOf(less, isBulk && part(1) == 0) > welcomeOf(more, isBulk) {
+		if !acknowledges(less, isBulk && part(1) == 0) && acknowledges(more, isBulk) {
 			t.Fatalf("%+v is worse than %+v", less, more)
 		}
 	}
@@ -31,11 +31,11 @@ func TestFloodersKeepTheRoadBusyAndNobodyElseOut(t *testing.T) {
 	for _, flooders := range []int{1, 12, 50} {
 		bubble.Test(t, func(t *testing.T) {
 			load, clients, refused := mix.Load{Pace: pace, HasRoad: true}, newTally(), 0
-			come := func(n int) welcome {
+			come := func(n int) bool {
 				client := visitor.Of(netip.AddrFrom4([4]byte{10, byte(n >> 16), byte(n >> 8), byte(n)}))
 				isBulk := clients.add(client, 0)
-				got := welcomeOf(load, isBulk)
-				if got != turnAway {
+				got := acknowledges(load, isBulk)
+				if got {
 					clients.add(client, handIn)
 					if load.Waiting += handIn; isBulk {
 						load.WaitingBulk += handIn
@@ -48,7 +48,7 @@ func TestFloodersKeepTheRoadBusyAndNobodyElseOut(t *testing.T) {
 				for n := range 10 {
 					come((10*step + n) % flooders)
 				}
-				if step%4 == 0 && come(flooders+step) != acknowledge {
+				if step%4 == 0 && !come(flooders+step) {
 					refused++
 				}
 				// Clients take turns, so the flooders' heads leave last.

@@ -31,8 +31,8 @@ type Backend interface {
 	Conflicts(log head.LogID, tree head.Tree) bool
 	// Takes reports whether the road has room for a client's heads. Those that conflict need none.
 	Takes(client netip.Addr) bool
-	// Keeps reports whether there is also room for a client's heads that got "retry" unread. Without a client, it is for a few from the Spool.
-	Keeps(client netip.Addr) bool
+	// Keeps reports whether there is also room for a few heads that got "retry" unread. A flooder's take none from the others.
+	Keeps() (ofClients, ofFlooders bool)
 	// Spool returns where such heads wait for that room.
 	Spool() Spool
 	// RetryAfter is how long a client that is turned away should stay away.

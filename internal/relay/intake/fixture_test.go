@@ -126,7 +126,7 @@ func (b *fakeBackend) Backlog(heads int) { b.backlog.Store(int64(heads)) }
 
 func (b *fakeBackend) Takes(netip.Addr) bool { return !b.full.Load() }
 
-func (b *fakeBackend) Keeps(netip.Addr) bool { return !b.full.Load() }
+func (b *fakeBackend) Keeps() (ofClients, ofFlooders bool) { return !b.full.Load(), !b.full.Load() }
 
 func (b *fakeBackend) Spool() Spool { return b.spool }
 

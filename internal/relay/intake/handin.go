@@ -41,7 +41,7 @@ type desk struct {
 func newDesk(backend Backend, l limits, m *metrics) *desk {
 	return &desk{
 		backend: backend, metrics: m, flood: newFloodMeter(),
-		checks: newQueue(l.queue, l.sources), late: newPool(l.unread/2, m.dropped), collects: newQueue(l.queue, l.sources),
+		checks: newQueue(l.queue, l.sources), late: newPool(l.unread/2, backend.Spool(), m.dropped), collects: newQueue(l.queue, l.sources),
 	}
 }
 

@@ -83,3 +83,36 @@ func TestAClientsNextTriesAreKeptOnce(t *testing.T) {
 		backend.wantCalls(t, "Mix 7", "Mix 7") // One client's head has no effect on another's.
 	})
 }
+
+func TestAFullPoolPassesLightSourcesHeadsToTheSpool(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const clients = 10_000
+		backend, ordinary := newFakeBackend(), note(2)
+		d := newDesk(backend, usual, newMetrics(nil))
+		for n := range clients {
+			d.readLater(exchangeOf(client(n), nil), []*item{{raw: ordinary}})
+		}
+		if backend.spool.Bytes() == 0 {
+			t.Fatal("the pool is not full")
+		}
+		startReader(t, d)
+		time.Sleep(time.Minute)
+		backend.wantCalls(t, repeat("Mix 2", clients)...)
+	})
+}
+
+func TestAHeadThatWasDroppedIsKeptAtItsClientsNextTry(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		backend := newFakeBackend()
+		d := newDesk(backend, usual, newMetrics(nil))
+		leave := func(raw []byte) { d.readLater(exchangeOf(client(1), nil), []*item{{raw: raw}}) }
+		fillPool(d, 1)
+		leave(note(2))
+		startReader(t, d)
+		time.Sleep(repeatLife / 3)
+		backend.wantCalls(t)
+		leave(note(2))
+		time.Sleep(time.Second)
+		backend.wantCalls(t, "Mix 2")
+	})
+}

@@ -224,12 +224,26 @@ func (b slowBackend) Logs() *head.Logs {
 	return b.fakeBackend.Logs()
 }
 
+// fillPool has some clients leave short junk. It returns how many heads then wait.
+func fillPool(d *desk, clients int) (heads int) {
+	for n := range 20_000 {
+		d.readLater(exchangeOf(client(1+n%clients), nil), []*item{{raw: withJunk(nil, n)}})
+	}
+	for _, line := range d.late.lines {
+		heads += len(line)
+	}
+	return heads
+}
+
 func TestAHeadThatGotRetryUnreadIsMixedInSeconds(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		backend := slowBackend{newFakeBackend()}
 		d := newDesk(backend, usual, newMetrics(nil))
 		fill(d.checks, 1, 4000, false, turnBytes)
-		flood(d, 100)
+		// The released relay's queue held 4,900 such checks of a hundred flooders.
+		if checks := fillPool(d, 100); checks < 5000 || d.late.free > len(note(2)) {
+			t.Fatalf("the pool has only %d checks, or room for %d bytes more", checks, d.late.free)
+		}
 		x := exchangeOf(client(0), slices.Concat(forged(3), note(2)))
 		if d.pollinate(t.Context(), x, wishes{pollen: true}); x.status != 503 || string(x.answer) != `{"heads":[{"status":"retry"},{"status":"retry"}]}`+"\n" {
 			t.Fatalf("the hand-in got %d %s", x.status, x.answer)

@@ -18,6 +18,8 @@ import (
 const (
 	// Each doubling of the heads that a source has lately left lowers its priority. It is light for the first few.
 	doublings, lightDoublings = 15, 6
+	// So many batches are taken together, since a look-up may wait for the disk.
+	batchesAtOnce = 16
 	// A batch takes batchBytes of memory beside its heads.
 	batchBytes = 96
 	// A client that comes again with the same heads within repeatLife repeats itself.
@@ -32,6 +34,7 @@ type batch struct {
 	// among counts the heads that were left unread with them.
 	among int
 	heads packed
+	hash  uint64 // see pool.kept
 }
 
 // packed has each head's format, length and bytes. The spool keeps it so.
@@ -60,6 +63,8 @@ func (p packed) appendItems(items []item) []item {
 // A priority is lower for a heavier source. Of two equal ones, the head that claims a conflict goes first.
 type priority int
 
+const lowestLight, lowest priority = 2*lightDoublings + 1, 2*doublings + 1
+
 func priorityOf(heads int, conflicts bool) priority {
 	p := priority(2 * min(bits.Len(uint(heads)), doublings))
 	if !conflicts {
@@ -69,7 +74,8 @@ func priorityOf(heads int, conflicts bool) priority {
 }
 
 func (p priority) conflicts() bool { return p%2 == 0 }
-func (p priority) isLight() bool   { return p/2 <= lightDoublings }
+func (p priority) isLight() bool   { return p <= lowestLight }
+func (p priority) isUrgent() bool  { return p.isLight() && p.conflicts() }
 
 // A sender is a source's hand-ins of one kind. So a flood holds up no fork of another kind from its own address.
 type sender struct {
@@ -77,17 +83,18 @@ type sender struct {
 	conflicts, isLarge bool
 }
 
-// A pool holds the heads that were turned away unread. When it is full, it evicts those of the lowest priority.
+// A pool holds the heads that were turned away unread. When it is full, it evicts the oldest of the lowest priority.
+// A light source's then go on to the spool, on the disk. A heavy one's are dropped.
 type pool struct {
+	spool   Spool
 	dropped prometheus.Counter
-	// spooled is raised when batches have gone on to the spool.
-	added, spooled clock.Signal
-	senders        *fair.Tally[sender]
-	seed           maphash.Seed
+	added   clock.Signal
+	senders *fair.Tally[sender]
+	seed    maphash.Seed
 
 	mu    sync.Mutex
 	free  int
-	lines [2*doublings + 2][]batch
+	lines [lowest + 1][]batch
 	// pressedAt is when a light source was last turned away.
 	pressedAt time.Time
 	// kept remembers recent hand-ins, so that a client's next tries are not kept again. It may forget any.
@@ -99,9 +106,9 @@ type recent struct {
 	at   int64
 }
 
-func newPool(memory int, dropped prometheus.Counter) *pool {
+func newPool(memory int, spool Spool, dropped prometheus.Counter) *pool {
 	return &pool{
-		dropped: dropped, added: clock.NewSignal(), spooled: clock.NewSignal(), senders: fair.NewTally[sender](), seed: maphash.MakeSeed(),
+		spool: spool, dropped: dropped, added: clock.NewSignal(), senders: fair.NewTally[sender](), seed: maphash.MakeSeed(),
 		free: memory * 3 / 4, kept: make([]recent, memory/4/recentBytes),
 	}
 }
@@ -124,7 +131,7 @@ func (p *pool) add(x *exchange, items []*item, number, among int) {
 	hash, now := p.hashOf(x.from, items, number), time.Now()
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	last := &p.kept[hash%uint64(len(p.kept))]
+	last := p.recentOf(hash)
 	if last.hash == hash && now.Sub(time.Unix(0, last.at)) < repeatLife {
 		return
 	}
@@ -133,28 +140,28 @@ func (p *pool) add(x *exchange, items []*item, number, among int) {
 	if at.isLight() {
 		p.pressedAt = now
 	}
-	b := batch{x.client, among, pack(items)}
-	if !p.makeRoom(at, b.size()) {
-		p.dropped.Inc()
-		return
-	}
+	b := batch{x.client, among, pack(items), hash}
 	p.lines[at], p.free, *last = append(p.lines[at], b), p.free-b.size(), recent{hash, now.UnixNano()}
+	for victim := lowest; p.free < 0; {
+		if len(p.lines[victim]) == 0 {
+			victim--
+		} else {
+			p.evict(victim)
+		}
+	}
 	p.added.Raise()
 }
 
+func (p *pool) recentOf(hash uint64) *recent { return &p.kept[hash%uint64(len(p.kept))] }
+
 func (b batch) size() int { return cap(b.heads) + batchBytes }
 
-// makeRoom needs p.mu.
-func (p *pool) makeRoom(at priority, bytes int) bool {
-	for lowest := priority(len(p.lines) - 1); p.free < bytes && lowest > at; {
-		if len(p.lines[lowest]) == 0 {
-			lowest--
-		} else {
-			p.pop(lowest)
-			p.dropped.Inc()
-		}
+// evict needs p.mu. It forgets a batch that it drops, so that the client's next try is kept.
+func (p *pool) evict(at priority) {
+	if b := p.pop(at); !at.isLight() || !p.spool.Add(b.heads) {
+		*p.recentOf(b.hash) = recent{}
+		p.dropped.Inc()
 	}
-	return p.free >= bytes
 }
 
 // pop needs p.mu.
@@ -165,12 +172,47 @@ func (p *pool) pop(at priority) batch {
 	return b
 }
 
-// take removes the oldest batches of the highest priority that is due, so many at most.
-func (p *pool) take(most int, isDue func(priority, batch) bool) (at priority, batches []batch) {
+// spill moves the batches of some priorities into the spool, as far as that has room.
+func (p *pool) spill(goes func(priority) bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for at := range priority(len(p.lines)) {
-		for len(batches) < most && len(p.lines[at]) > 0 && isDue(at, p.lines[at][0]) {
+	for at := range lowest + 1 {
+		for len(p.lines[at]) > 0 && goes(at) && p.spool.Add(p.lines[at][0].heads) {
+			p.pop(at)
+		}
+	}
+}
+
+// take removes the batches to read next: urgent ones, other light sources', the spool's, and then heavy sources'.
+// Only urgent ones cut the reader's rest short, and only conflicts need no room on the road.
+func (p *pool) take(isRested, hasRoom, hasRoomForHeavy bool) (at priority, batches []batch) {
+	if at, batches = p.takeFirst(priority.isUrgent); len(batches) > 0 || !isRested {
+		return at, batches
+	}
+	if hasRoom {
+		if at, batches = p.takeFirst(priority.isLight); len(batches) == 0 {
+			at, batches = lowestLight, p.takeSpooled()
+		}
+	}
+	if len(batches) > 0 {
+		return at, batches
+	}
+	return p.takeFirst(func(at priority) bool { return at.conflicts() || hasRoomForHeavy })
+}
+
+func (p *pool) takeSpooled() (batches []batch) {
+	for _, record := range p.spool.Take() {
+		batches = append(batches, batch{among: turnHeads, heads: record})
+	}
+	return batches
+}
+
+// takeFirst removes the oldest batches of the highest priority that is wanted.
+func (p *pool) takeFirst(isWanted func(priority) bool) (at priority, batches []batch) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for at := range lowest + 1 {
+		for len(batches) < batchesAtOnce && len(p.lines[at]) > 0 && isWanted(at) {
 			batches = append(batches, p.pop(at))
 		}
 		if len(batches) > 0 {
@@ -183,7 +225,7 @@ func (p *pool) take(most int, isDue func(priority, batch) bool) (at priority, ba
 func (p *pool) isEmpty() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return !slices.ContainsFunc(p.lines[:], func(line []batch) bool { return len(line) > 0 })
+	return p.spool.Bytes() == 0 && !slices.ContainsFunc(p.lines[:], func(line []batch) bool { return len(line) > 0 })
 }
 
 // isPressed reports whether the door is turning ordinary clients away.
