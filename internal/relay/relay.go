@@ -90,6 +90,7 @@ func New(env host.Env) *Relay {
 	})
 	r.folder = fold.New(env, directory.Relay, p.Ledger)
 	r.load, r.spool = r.mix.Load, newSpool(env)
+	r.library.Pollen = r.Pollen
 	r.folder.IsBound = r.library.Covers
 	r.folder.Pollen = func(log head.LogID) head.Head {
 		grain, _ := r.Pollen().Of(log)
@@ -153,7 +154,7 @@ func (r *Relay) Handler() http.Handler {
 
 // restored also waits for auditors' pledges and deposits, and the copies that make up for missing auditors. Hand-ins need not.
 func (r *Relay) restored() bool {
-	return r.Ready() && r.copies.Restored() && r.library.Restored() && r.pledges.Restored() && r.stranded.Replaceable()
+	return r.Ready() && r.copies.Restored() && r.library.Restored() && !r.library.IsStarting() && r.pledges.Restored() && r.stranded.Replaceable()
 }
 
 // Status describes the relay.

@@ -29,8 +29,6 @@ const (
 	shortestPause, longestPause = 2 * time.Second, time.Minute
 	// A round is followed by a rest of restShare times its computing, so that long contents take no more of a core than short ones.
 	restShare = 500
-	// Once a relay has checked its pages, its neighbours get startingTime to say that they have them. They may have started with it.
-	startingTime = 10 * time.Second
 )
 
 // pauses has the longest for each load of this relay or a neighbour.
@@ -38,6 +36,9 @@ var pauses = [...]time.Duration{heartbeat.Quiet: longestPause, heartbeat.Active:
 
 // Library is one relay's pages.
 type Library struct {
+	// Pollen gives the relay's. It must be set before Run.
+	Pollen func() *intake.Pollen
+
 	env       host.Env
 	public    *ledger.Ledger
 	heartbeat *heartbeat.Heartbeat
@@ -87,9 +88,6 @@ func New(env host.Env, public *ledger.Ledger) *Library {
 // Restored reports whether each page that the relay has room for is here, or safe at its neighbours, or not to be had.
 func (l *Library) Restored() bool { return l.restored.Load() }
 
-// IsStarting reports whether the pages that were here at the start may not count yet, for want of their check, of the neighbours' word or of pollen.
-func (l *Library) IsStarting() bool { return l.isStarting.Load() }
-
 // Problem says why the relay is not restored, once it has tried, or why it gets no contents.
 func (l *Library) Problem() string { return *l.problem.Load() }
 
@@ -105,11 +103,7 @@ func (l *Library) Run(ctx context.Context) {
 	case <-l.public.Feed.Ready():
 	case <-ctx.Done():
 	}
-	running.Go(func() {
-		_ = l.shelf.awaitChecked(ctx) // Once ctx has ended, so does the sleep.
-		clock.Sleep(ctx, startingTime)
-		l.isStarting.Store(false)
-	})
+	running.Go(func() { l.endStart(ctx) })
 	started := time.Now()
 	for pause := shortestPause; ctx.Err() == nil; pause = min(2*pause, longestPause) {
 		changed := l.env.Directory.Changed()

@@ -41,7 +41,6 @@ func startWithPages(t *testing.T, heads int) (*bench, *node) {
 	}
 	b.relays[0].cores = b.cores.pinned[0]
 	must.Do(b.startNodes(t.Context(), slices.Concat(b.relays, b.auditors)))
-	time.Sleep(15 * time.Second) // A starting relay says "retry" for a page that does not count yet.
 	return b, b.relays[0]
 }
 
