@@ -19,6 +19,7 @@ type client struct {
 	// visitors is how many addresses the hand-ins come from.
 	visitors int
 	from     netip.Addr // the connection's own address, if it matters
+	roams    bool       // each connection comes from another address
 	once     bool       // each request has a connection of its own
 	tls      *tls.Config
 	conn     net.Conn
@@ -33,6 +34,9 @@ func newClient(addr string) *client {
 
 func (c *client) connect() error {
 	dialer := net.Dialer{Timeout: 10 * time.Second}
+	if n := rand.Uint32(); c.roams {
+		c.from = netip.AddrFrom4([4]byte{127, 1 + byte(n)%250, byte(n >> 8), 1 + byte(n>>16)%250})
+	}
 	if c.from.IsValid() {
 		dialer.LocalAddr = &net.TCPAddr{IP: c.from.AsSlice()}
 	}

@@ -41,6 +41,8 @@ var rows = []row{
 	{"mature", standard{ways: []way{{name: "busy"}, {name: "paced", paced: true}, {name: "kept-alive", keptAlive: true}, {name: "256-heads", heads: 256}}}.measure},
 	{"mature-tls", standard{tls: true, ways: []way{{name: "busy"}}}.measure},
 	{"mature-ecdsa", standard{api: simlog.StaticCT, ways: []way{{name: "busy"}, {name: "ct-json", ctJSON: true}}}.measure},
+	{"site", standard{site: true, ways: []way{{name: "busy"}}}.measure},
+	{"site-cold", standard{site: true, cold: true, ways: []way{{name: "busy"}}}.measure},
 	{"overload", overload{}.measure},
 	{"overload-nginx", overload{nginx: true}.measure},
 	{"empty-disk", measureEmptyDisk},
@@ -54,7 +56,7 @@ type options struct {
 	relayCount, window     int
 	rate, nodeCores        int
 	firstCore, firstPort   int
-	inFlight               int
+	inFlight, behind       int
 	verbose                bool
 	spacing                int64
 }
@@ -114,6 +116,7 @@ func parseFlags(args []string) (o options, chosen []row, err error) {
 	flags.IntVar(&o.window, "window", 6_000_000, "the public heads in a full window")
 	flags.Int64Var(&o.spacing, "spacing", 1, "entries from one old head to the next; from 256 up, each costs its log a tile")
 	flags.IntVar(&o.nodeCores, "cores", 1, "the cores of the measured relay")
+	flags.IntVar(&o.behind, "behind", pinnedCores, "the relays behind one nginx in the rows site and site-cold")
 	flags.IntVar(&o.inFlight, "in-flight", 0, "the hand-ins under way in the mature rows (default: 256 for each core)")
 	flags.IntVar(&o.firstCore, "first-core", 0, "use no core below this one")
 	flags.IntVar(&o.firstPort, "first-port", 0, "listen on ports from this one up (default: any free ones)")

@@ -9,8 +9,8 @@ import (
 	"strings"
 )
 
-// startNginx puts examples/nginx in front of a relay, with only its two ports changed.
-func (b *bench) startNginx(ctx context.Context, relay string) (addr string, err error) {
+// startNginx puts examples/nginx in front of some relays, with only its addresses changed.
+func (b *bench) startNginx(ctx context.Context, relays ...string) (addr string, err error) {
 	nginx, err := exec.LookPath("nginx")
 	if err != nil {
 		nginx = "/usr/sbin/nginx"
@@ -24,7 +24,7 @@ func (b *bench) startNginx(ctx context.Context, relay string) (addr string, err 
 		return "", err
 	}
 	addr = loopback(port)
-	ports := strings.NewReplacer("127.0.0.1:8080", addr, "127.0.0.1:7000", relay)
+	ports := strings.NewReplacer("127.0.0.1:8080", addr, "127.0.0.1:7000", strings.Join(relays, " max_conns=850 max_fails=0; server "))
 	for _, name := range []string{"nginx.conf", "relay.conf"} {
 		config, err := os.ReadFile(filepath.Join(strings.TrimSpace(string(module)), "examples/nginx", name))
 		if err == nil {
@@ -34,6 +34,6 @@ func (b *bench) startNginx(ctx context.Context, relay string) (addr string, err 
 			return "", err
 		}
 	}
-	_, err = b.start(ctx, b.cores.shared, addr, nginx, "-p", b.dir, "-c", "nginx.conf", "-e", "stderr", "-g", "worker_processes 4;")
+	_, err = b.start(ctx, b.cores.shared, addr, nginx, "-p", b.dir, "-c", "nginx.conf", "-e", "stderr", "-g", fmt.Sprintf("worker_processes %d;", 2+2*len(relays)))
 	return addr, err
 }

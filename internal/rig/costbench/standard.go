@@ -33,6 +33,8 @@ type standard struct {
 	cold bool
 	api  simlog.API
 	tls  bool
+	// site puts the first relays behind one nginx.
+	site bool
 	ways []way
 }
 
@@ -62,6 +64,10 @@ func (row standard) measure(ctx context.Context, b *bench) error {
 	if row.tls {
 		err = relay.serveTLS()
 	}
+	var site string
+	if row.site {
+		site, err = b.makeSite(ctx)
+	}
 	if err == nil && !row.cold {
 		err = b.givePages(folder)
 	}
@@ -69,11 +75,11 @@ func (row standard) measure(ctx context.Context, b *bench) error {
 		err = b.startNodes(ctx, slices.Concat(b.relays, b.auditors))
 	}
 	if err == nil && clock.Sleep(ctx, b.age) {
-		err = b.warmUp(ctx, &visitors{world: b.world, stock: heads, relay: relay}, row.cold)
+		err = b.warmUp(ctx, &visitors{world: b.world, stock: heads, relay: relay, site: site}, row.cold)
 	}
 	for _, w := range row.ways {
 		if err == nil && (b.ways == nil || slices.Contains(b.ways, w.name)) {
-			err = b.visit(ctx, &visitors{way: w, world: b.world, stock: heads, relay: relay})
+			err = b.visit(ctx, &visitors{way: w, world: b.world, stock: heads, relay: relay, site: site})
 		}
 	}
 	return err
@@ -159,7 +165,9 @@ func (b *bench) warmUp(ctx context.Context, v *visitors, cold bool) error {
 // visit notes what one way of coming costs the relay. Tickets are collected for as long as hand-ins come.
 func (b *bench) visit(ctx context.Context, v *visitors) error {
 	inFlight, rate := cmp.Or(b.inFlight, busyHeads*max(b.nodeCores, 1)), 0.0
-	if v.paced {
+	if v.site != "" {
+		inFlight *= b.behind
+	} else if v.paced {
 		inFlight, rate = 2*inFlight, float64(b.rate)
 	} else if v.heads > 0 {
 		inFlight = max(inFlight*headsPerHandIn/v.heads, 2)
@@ -179,6 +187,11 @@ func (b *bench) visit(ctx context.Context, v *visitors) error {
 	after, afterErr := procstat.Read(v.relay.process.Pid())
 	counted, allocated = v.counts().since(counted), metric(v.relay.metrics, "go_memstats_alloc_bytes_total")-allocated
 	cpu, each := (after.CPU - before.CPU).Seconds(), 1/float64(got.taken)
+	if v.site != "" {
+		b.note("%.0f hand-ins/s at %d relays, of which the first used %.2f cores, p50 %.1f p99 %.1f ms, %.2f%% retry, %.2f collects each, %d tickets lost or not answered",
+			got.rate(), b.behind, cpu/got.elapsed.Seconds(), quantile(got.took, 0.5), got.p99(), got.retried(), float64(counted.collects)*each, v.unanswered.Load())
+		return errors.Join(err, beforeErr, afterErr, profiling.Wait(), v.failure())
+	}
 	b.figures = append(b.figures, fmt.Sprintf(
 		"\n  %s: %.0f hand-ins/s at %.1f µs and %.1f KB, cores %.2f, p50 %.1f p99 %.1f ms, %.2f%% retry, %.2f collects each, %.1f%% of heads proven at once, %d MiB",
 		v.name, got.rate(), cpu*1e6*each, allocated/1e3*each, cpu/got.elapsed.Seconds(), quantile(got.took, 0.5), got.p99(), got.retried(),

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -30,8 +31,10 @@ type visitors struct {
 	world *world
 	stock stock
 	relay *node
+	// site is the address of the relay's load balancer, if it has one.
+	site string
 
-	handed, proven, collects atomic.Int64
+	handed, proven, collects, unanswered atomic.Int64
 	// A collect holds collecting for reading, and finds ended set if it comes too late.
 	collecting sync.RWMutex
 	ended      bool
@@ -69,8 +72,8 @@ func (v *visitors) load() *load {
 }
 
 func (v *visitors) newClient() *client {
-	c := newClient(v.relay.addr)
-	c.once, c.tls = !v.keptAlive, v.relay.tls
+	c := newClient(cmp.Or(v.site, v.relay.addr))
+	c.once, c.tls, c.roams = !v.keptAlive, v.relay.tls, v.site != ""
 	return c
 }
 
@@ -202,6 +205,7 @@ func (v *visitors) note(t *ticket, status int, body []byte) error {
 		t.proven = nil
 	}
 	if status == http.StatusNotFound || status == http.StatusServiceUnavailable {
+		v.unanswered.Add(1)
 		return nil
 	}
 	var collection api.Collection
