@@ -10,11 +10,13 @@ import "time"
 // answer bring nobody, and the silence after them shows that.
 const (
 	beat = 250 * time.Millisecond
+	// A relay with under fewHandIns a beat waits for every other one. Such relays send most parcels, and have few of the clients.
+	fewHandIns, slowBeat = 8, 2 * beat
 	// fullParcel is how many hand-ins wait for no beat.
 	fullParcel = 48
 	// The rate is taken over trafficSpan, and is steady from steadyHandIns in that time.
 	trafficSpan   = 2 * time.Second
-	steadyHandIns = 8
+	steadyHandIns = 4
 	// A wait is in vain after the silence in which missedHandIns should have come.
 	missedHandIns = 12
 	// maxUnheld bounds the parcels that leave at once after waits in vain.
@@ -69,6 +71,14 @@ func (t *traffic) mayHold() bool {
 		return false
 	}
 	return t.gap > 0
+}
+
+// period is the time between this relay's beats.
+func (t *traffic) period() time.Duration {
+	if fewHandIns*t.gap > beat {
+		return slowBeat
+	}
+	return beat
 }
 
 // giveUpAt is when the present wait will have been in vain.

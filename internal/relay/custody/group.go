@@ -171,7 +171,7 @@ func (g *grouper) hold(ctx context.Context) (onBeat bool) {
 	}
 	g.holding = true
 	defer func() { g.holding = false }()
-	for beatAt := time.Now().Add(clock.UntilBeat(beat)); !g.isFull() && ctx.Err() == nil; {
+	for beatAt := time.Now().Add(clock.UntilBeat(g.traffic.period())); !g.isFull() && ctx.Err() == nil; {
 		end := g.traffic.giveUpAt()
 		if onBeat = !end.Before(beatAt); onBeat {
 			end = beatAt
