@@ -10,13 +10,14 @@ import "time"
 // answer bring nobody, and the silence after them shows that.
 const (
 	beat = 250 * time.Millisecond
-	// A relay with under fewHandIns a beat waits for every other one. Such relays send most parcels, and have few of the clients.
+	// Relays with under fewHandIns a beat send most parcels, for few of the clients. They take
+	// every other beat if their custodians are far or busy.
 	fewHandIns, slowBeat = 8, 2 * beat
 	// fullParcel is how many hand-ins wait for no beat.
 	fullParcel = 48
 	// The rate is taken over trafficSpan, and is steady from steadyHandIns in that time.
 	trafficSpan   = 2 * time.Second
-	steadyHandIns = 4
+	steadyHandIns = 8
 	// A wait is in vain after the silence in which missedHandIns should have come.
 	missedHandIns = 12
 	// maxUnheld bounds the parcels that leave at once after waits in vain.
@@ -74,8 +75,8 @@ func (t *traffic) mayHold() bool {
 }
 
 // period is the time between this relay's beats.
-func (t *traffic) period() time.Duration {
-	if fewHandIns*t.gap > beat {
+func (t *traffic) period(flight time.Duration) time.Duration {
+	if flight >= minGather && fewHandIns*t.gap > beat {
 		return slowBeat
 	}
 	return beat

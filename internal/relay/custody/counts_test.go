@@ -86,7 +86,7 @@ func TestCustodyOfFourHundredRelaysStaysUnderItsCeilings(t *testing.T) {
 			name string
 			// rate is the hand-ins that are sealed, and the others are ceilings for a relay. All are for a second.
 			rate, frames, syncs float64
-		}{{"idle", 0, 100, 100}, {"mature", 200, 100, 100}, {"cold", 11_000, 100, 100}} {
+		}{{"idle", 0, 10.5, 1}, {"mature", 200, 17, 4}, {"cold", 11_000, 50, 9}} {
 			took := make([][]time.Duration, relays)
 			var loads sync.WaitGroup
 			for rank, name := range names {
@@ -119,7 +119,11 @@ func TestCustodyOfFourHundredRelaysStaysUnderItsCeilings(t *testing.T) {
 			}
 			loads.Wait()
 			if all := slices.Sorted(slices.Values(slices.Concat(took...))); len(all) > 0 {
-				t.Logf("%s: half of the seals took %v, and 99%% %v", c.name, all[len(all)/2].Round(time.Millisecond), all[len(all)*99/100].Round(time.Millisecond))
+				half, most, worst := all[len(all)/2], all[len(all)*99/100], all[len(all)-1]
+				t.Logf("%s: half of the seals took %v, and 99%% %v", c.name, half.Round(time.Millisecond), most.Round(time.Millisecond))
+				if half > beat || worst > slowBeat+beat {
+					t.Errorf("%s: half took %v, and the worst %v", c.name, half, worst)
+				}
 			}
 		}
 	})
