@@ -86,7 +86,7 @@ func TestCustodyOfFourHundredRelaysStaysUnderItsCeilings(t *testing.T) {
 			name string
 			// rate is the hand-ins that are sealed, and the others are ceilings for a relay. All are for a second.
 			rate, frames, syncs float64
-		}{{"idle", 0, 10.5, 1}, {"mature", 200, 17, 4}, {"cold", 11_000, 50, 9}} {
+		}{{"idle", 0, 10.5, 1}, {"mature", 200, 17, 4}, {"cold", 11_000, 50, 7}} {
 			took := make([][]time.Duration, relays)
 			var loads sync.WaitGroup
 			for rank, name := range names {

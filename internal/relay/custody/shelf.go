@@ -18,8 +18,11 @@ import (
 type shelf struct {
 	store shelfStore
 
-	gathering sync.Mutex // Guards next. It comes before mu.
+	gathering sync.Mutex // Guards the next three. It comes before mu.
 	next      *write
+	// farthest is how long after its beat the last parcel lately came, at farthestAt.
+	farthest   time.Duration
+	farthestAt time.Time
 
 	mu      sync.Mutex
 	last    uint64
@@ -60,8 +63,18 @@ func moveToReel(disk *kv.Disk) {
 
 const movedAtOnce = 32
 
-// linger is about how far apart the parcels of one beat arrive.
-const linger = 10 * time.Millisecond
+// linger is about how far apart the parcels of one beat arrive from one place, and longestLinger from any.
+const linger, longestLinger = 10 * time.Millisecond, 60 * time.Millisecond
+
+// noteArrival returns how long a parcel on a beat should wait for the others. Its
+// owner waits for far custodians anyway. It needs s.gathering.
+func (s *shelf) noteArrival() time.Duration {
+	late := beat - clock.UntilBeat(beat)
+	if late <= longestLinger && (late >= s.farthest-linger/2 || time.Since(s.farthestAt) > trafficSpan) {
+		s.farthest, s.farthestAt = late, time.Now()
+	}
+	return max(s.farthest-late+linger/2, linger)
+}
 
 // write is the values that share a sync.
 type write struct {
@@ -145,6 +158,10 @@ func (s *shelf) put(ctx context.Context, l label, value []byte, onBeat bool) {
 		s.next = w
 	}
 	s.add(l, value, &w.batch)
+	var wait time.Duration
+	if onBeat {
+		wait = s.noteArrival()
+	}
 	s.gathering.Unlock()
 	if !isFirst {
 		if !onBeat {
@@ -154,7 +171,7 @@ func (s *shelf) put(ctx context.Context, l label, value []byte, onBeat bool) {
 		return
 	}
 	if onBeat {
-		w.due.Wait(ctx, linger)
+		w.due.Wait(ctx, wait)
 	}
 	s.gathering.Lock()
 	s.next = nil
