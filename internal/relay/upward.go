@@ -43,6 +43,15 @@ func (r *Relay) sendUp(ctx context.Context, in intake.HandIn, climbers []climber
 	if len(stays) > 0 {
 		r.lodging.seal(ctx, visitor.Of(in.Client), stays)
 	}
+	var unsealed []mix.Entry
+	for i, c := range climbers {
+		if entries[i].Lodged && taken[i] && !c.stay.sealed {
+			unsealed = append(unsealed, entries[i])
+		}
+	}
+	if len(unsealed) > 0 {
+		r.mix.Demote(unsealed)
+	}
 	return taken
 }
 

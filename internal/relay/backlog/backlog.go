@@ -65,6 +65,8 @@ type Entry struct {
 	Index  int    `cbor:"i,omitzero"`
 	// Saved is its number at the Saver, if it has one.
 	Saved uint64 `cbor:"v,omitzero"`
+	// Number is set by Add, for Demote.
+	Number uint64 `cbor:"-"`
 }
 
 func (e Entry) line() lineID { return lineID{e.Head.LogID(), e.Consistent} }
@@ -140,7 +142,7 @@ type Backlog struct {
 	mu    sync.Mutex
 	shelf *shelf
 	rooms [classes]*fair.Bound[uint16]
-	// copies counts the entries of each head, but for spare ones.
+	// copies counts the entries of each head and class. Of spare ones it has only the demoted.
 	copies map[uint32]uint32
 	// uncrowded is in the order of arrival. swept is where the next Sweep starts.
 	uncrowded []held
@@ -223,7 +225,9 @@ func (b *Backlog) Add(client uint64, entries []Entry, came time.Time) (taken []b
 			seat = floodSeat
 		}
 		taken[i] = b.add(e, client, seat, came)
-		if !taken[i] && !e.Spare {
+		if taken[i] {
+			entries[i].Number = b.shelf.last
+		} else if !e.Spare {
 			b.add(Entry{Head: e.Head, Consistent: e.Consistent, Spare: true, Unkept: e.Unkept || e.Lodged, WaitUntil: e.WaitUntil}, client, seat, came)
 		}
 	}
@@ -237,7 +241,9 @@ func (b *Backlog) Adopt(entries []Entry, came time.Time) {
 	defer b.mu.Unlock()
 	for _, e := range entries {
 		subject := receipt.SubjectOf(e.Head)
-		if id := b.copyOf(subject, classOf(e)); b.copies[id] == 0 && b.copies[b.copyOf(subject, urgent)] == 0 {
+		id := b.copyOf(subject, classOf(e))
+		staysDemoted := !e.Urgent && !e.Inherited && b.copies[b.copyOf(subject, spare)] > 0
+		if b.copies[id] == 0 && b.copies[b.copyOf(subject, urgent)] == 0 && !staysDemoted {
 			b.add(e, uint64(id%adoptedClients), int(id/adoptedClients%seatsPerClient), came)
 		}
 	}
@@ -250,16 +256,17 @@ func (b *Backlog) Restore(e Entry, came time.Time) bool {
 	return b.add(e, e.Saved%adoptedClients, int(e.Saved/adoptedClients%seatsPerClient), came)
 }
 
-// Has reports whether a head is here, and not only as a spare. No answer to a client may depend on it.
+// Has reports whether a head is here, and not only as one that came as a spare. No answer to a client may depend on it.
 func (b *Backlog) Has(subject head.ID) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return b.copies[b.copyOf(subject, ordinary)] > 0 || b.copies[b.copyOf(subject, urgent)] > 0
+	id := b.copyOf(subject, urgent)
+	return b.copies[id]+b.copies[id+uint32(ordinary)]+b.copies[id+uint32(spare)] > 0
 }
 
-// copyOf may mistake a head for another. It is then adopted once that has left.
+// copyOf is never zero. It may mistake a head for another, which is then adopted once that has left.
 func (b *Backlog) copyOf(subject head.ID, c class) uint32 {
-	return uint32(maphash.Comparable(b.seed, subject)) + uint32(c)
+	return uint32(maphash.Comparable(b.seed, subject))>>1 + 1 + uint32(c)
 }
 
 func (b *Backlog) hash(log head.LogID, client uint64, seat int) uint32 {
@@ -394,8 +401,13 @@ func (b *Backlog) endTurn(s slot) {
 
 func (b *Backlog) free(e Entry, s slot) {
 	b.Saver.Forget(e.Saved)
+	b.giveRoom(s)
+}
+
+func (b *Backlog) giveRoom(s slot) {
 	b.countSpare(s, -1)
-	if b.rooms[s.class].Give(s.place(), int(s.bytes)); s.class == spare {
+	b.rooms[s.class].Give(s.place(), int(s.bytes))
+	if s.copy == 0 {
 		return
 	}
 	if b.copies[s.copy]--; b.copies[s.copy] == 0 {

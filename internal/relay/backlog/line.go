@@ -55,7 +55,7 @@ func (q *queue) push(l *line, s slot) {
 func (q *queue) pop(hasRoom func(head.LogID) bool) (slot, bool) {
 	if l := q.oldest(hasRoom); q.byAge < turnsByAge && l != nil && l.slots[0].number <= q.overdue {
 		q.byAge++
-		return q.takeOldest(l), true
+		return q.take(l, l.first), true
 	}
 	consistent := q.inTurn%consistentTurns == consistentTurns-1
 	s, ok := q.popInTurn(consistent, hasRoom)
@@ -78,8 +78,8 @@ func (q *queue) oldest(among func(head.LogID) bool) (found *line) {
 	return found
 }
 
-func (q *queue) takeOldest(l *line) slot {
-	s := l.take(l.first)
+func (q *queue) take(l *line, position uint32) slot {
+	s := l.take(position)
 	if len(l.slots) == 0 {
 		q.turns = slices.DeleteFunc(q.turns, func(other *line) bool { return other == l })
 	}

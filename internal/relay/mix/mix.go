@@ -128,6 +128,9 @@ func (m *Mix) HandIn(addr netip.Addr, entries []Entry) (taken []bool) {
 	return taken
 }
 
+// Demote is the backlog's, for entries that HandIn was given.
+func (m *Mix) Demote(entries []Entry) { m.backlog.Demote(entries) }
+
 // Add keeps heads that came without a client, if they are not in the backlog and fit.
 func (m *Mix) Add(heads []head.Head) { m.add(heads, false) }
 
