@@ -30,6 +30,7 @@ type Reel struct {
 
 	writer  vfs.File
 	flushed uint64
+	scratch []byte // What the writer is given, since a file may change that.
 
 	mu        sync.Mutex
 	places    map[string]*place
@@ -38,6 +39,7 @@ type Reel struct {
 	spare     *reelFile // Waits to be overwritten.
 	closing   bool      // No later write would overwrite the spare's end.
 	unwritten []byte
+	written   []byte   // An empty buffer, to take unwritten's place.
 	held      []*place // Those in unwritten.
 	batches   uint64
 }
@@ -69,10 +71,10 @@ func (r *Reel) Get(key []byte) ([]byte, bool) {
 		r.mu.Unlock()
 		return nil, false
 	}
-	at := *p
+	at, value := *p, bytes.Clone(p.value) // Its buffer is used again.
 	r.mu.Unlock()
-	if at.value != nil {
-		return bytes.Clone(at.value), true
+	if value != nil {
+		return value, true
 	}
 	return r.read(at), true
 }
@@ -188,7 +190,7 @@ func (r *Reel) flush(batch uint64, endFile bool) {
 	}
 	r.mu.Lock()
 	file, records, held := r.last, r.unwritten, r.held
-	r.flushed, r.unwritten, r.held = r.batches, nil, nil
+	r.flushed, r.unwritten, r.written, r.held = r.batches, r.written, nil, nil
 	if endFile = file.size > 0 && (endFile || file.size >= max(fullFile, file.length) || time.Since(file.began) >= fileSpan); endFile {
 		r.beginFile(file.number + 1)
 	}
@@ -200,6 +202,7 @@ func (r *Reel) flush(batch uint64, endFile bool) {
 	for _, p := range held {
 		p.value = nil
 	}
+	r.written = reusable(records)
 	file.ended, file.staleEnd = endFile, file.size < file.length
 	r.mu.Unlock()
 	if endFile {
@@ -207,6 +210,14 @@ func (r *Reel) flush(batch uint64, endFile bool) {
 		r.writer = nil
 		r.cleaners.Go(func() { r.clean(2 * fileSpan) })
 	}
+}
+
+// reusable keeps no buffer that only a burst needed.
+func reusable(buffer []byte) []byte {
+	if cap(buffer) > maxUnwritten/2 {
+		return nil
+	}
+	return buffer[:0]
 }
 
 func (r *Reel) close() {

@@ -160,7 +160,9 @@ func (r *Reel) write(f *reelFile, records []byte) {
 	if r.writer == nil {
 		r.create(f)
 	}
-	_, err := r.writer.Write(slices.Clone(records)) // A file may change what it is given.
+	r.scratch = append(r.scratch, records...)
+	_, err := r.writer.Write(r.scratch)
+	r.scratch = reusable(r.scratch)
 	r.disk.check(errors.Join(err, r.writer.SyncData()))
 }
 

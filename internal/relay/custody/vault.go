@@ -257,13 +257,19 @@ func (v *vault) serveStore(ctx context.Context, from string, request StoreReques
 // opener returns the account that a parcel is for, with v.mu held.
 type opener func() (*account, error)
 
+// values has buffers in which a share and its parcel go to the shelf, which copies them.
+var values = sync.Pool{New: func() any { return new([]byte) }}
+
 // keep returns nil once a parcel and its share are synced.
 func (v *vault) keep(ctx context.Context, open opener, p parcel, how StoreRequest) error {
 	a, err := v.reserve(open, p, how.Share, how.Reseal)
 	if a == nil {
 		return err
 	}
-	v.shelf.put(ctx, label{p.name, a.name}, slices.Concat(how.Share[:], p.raw), how.OnBeat)
+	value := values.Get().(*[]byte)
+	*value = append(append((*value)[:0], how.Share[:]...), p.raw...)
+	v.shelf.put(ctx, label{p.name, a.name}, *value, how.OnBeat)
+	values.Put(value)
 
 	v.mu.Lock()
 	defer v.mu.Unlock()
