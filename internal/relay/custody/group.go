@@ -85,6 +85,7 @@ type grouper struct {
 	queue   []*sealGroup
 	traffic traffic
 	holding bool // Set while the first group waits for a beat, and only a full one need wake it.
+	stopped bool
 }
 
 func (g *grouper) seal(ctx context.Context, heads []head.Head) error {
@@ -115,6 +116,9 @@ func (g *grouper) seal(ctx context.Context, heads []head.Head) error {
 func (g *grouper) join(joined []*sealGroup, heads []head.Head) ([]*sealGroup, error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	if g.stopped {
+		return nil, errNotRunning
+	}
 	for _, h := range heads {
 		for len(g.queue) == 0 || !g.queue[len(g.queue)-1].add(h) {
 			if len(g.queue) == maxQueued {
@@ -188,10 +192,21 @@ func (g *grouper) hold(ctx context.Context, flight time.Duration) (onBeat bool) 
 	return false
 }
 
+// stop answers those who wait for a parcel that will never leave.
+func (g *grouper) stop() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for _, group := range g.queue {
+		group.finish(errNotRunning)
+	}
+	g.stopped = true
+}
+
 // run commits each group without waiting for the ones before it.
 func (g *grouper) run(ctx context.Context, usualDelay func() time.Duration, commit func(*load) error) {
 	var flights sync.WaitGroup
 	defer must.Wait(&flights)
+	defer g.stop()
 	var paidAt, leftAt time.Time
 	for ctx.Err() == nil {
 		flight := usualDelay()

@@ -406,3 +406,14 @@ func TestAFullOwnerRefusesAndKeepsWhatItAcknowledged(t *testing.T) {
 		w.acknowledged(first, 10, bulky)
 	})
 }
+
+func TestARelayThatStopsAnswersItsHandInsAtOnce(t *testing.T) {
+	simulate(t, 3, func(w *world) {
+		r, heads := w.relay(first), w.newHeads(1)
+		time.AfterFunc(2*trafficSpan+beat/2, r.stop)
+		took := arrivals(1, 100, 3*trafficSpan, func(int) { _ = w.handIn(r, heads) })
+		if worst := slices.Max(took); worst > 2*beat || w.handIn(r, heads) == nil {
+			t.Errorf("a hand-in took %v, or a stopped relay acknowledges", worst)
+		}
+	})
+}
