@@ -22,6 +22,7 @@ import (
 	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/shared/flow"
 	"keelstone.example/treepollen/internal/shared/flow/runner"
+	"keelstone.example/treepollen/internal/shared/home"
 	"keelstone.example/treepollen/internal/shared/receipt"
 	"keelstone.example/treepollen/internal/shared/round"
 )
@@ -66,6 +67,8 @@ type network struct {
 	mixes []*Mix
 
 	allDone atomic.Bool
+	// refers has auditors pass each head to its first home.
+	refers atomic.Bool
 	// forked, if set, is the one tree that conflicts with the relays' mirrors.
 	forked atomic.Pointer[head.Tree]
 
@@ -146,8 +149,8 @@ func (n *network) startAuditor(name string) {
 		var alive context.Context
 		gatherer, road := round.NewGatherer(env), runner.New(env, runner.Options{
 			Memory:    64 << 20,
-			Allow:     func(at runner.Stage, _ string) bool { return at == runner.Entry },
-			Route:     func(runner.Stage, head.Head, int) string { return name },
+			Allow:     func(at runner.Stage, _ string) bool { return at >= runner.Entry },
+			Route:     func(_ runner.Stage, h head.Head, _ int) string { return n.homeOf(h, env) },
 			Conflicts: func(head.Head) bool { return false },
 			Judge:     func(job *runner.Job) { judging.Go(func() { n.judge(alive, job) }) },
 		})
@@ -158,6 +161,13 @@ func (n *network) startAuditor(name string) {
 			road.Run(ctx)
 		}
 	})
+}
+
+func (n *network) homeOf(h head.Head, entry host.Env) string {
+	if !n.refers.Load() {
+		return entry.Self
+	}
+	return home.Of(entry.Directory.Get(), home.SpotOf(h.LogID(), h.Size()), 1, func(string) bool { return true })[0]
 }
 
 func (n *network) judge(ctx context.Context, job *runner.Job) {
