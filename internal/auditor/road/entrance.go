@@ -74,10 +74,10 @@ func (e *entrance) run(ctx context.Context) {
 
 // route names a head's homes that are up, one for each draw, and then this auditor. Any auditor
 // can stand in, so that a fork gets out where no home can be reached. A canary's home is its sender.
-func (e *entrance) route(_ runner.Stage, h head.Head, draws int) string {
+func (e *entrance) route(_ runner.Stage, h head.Head, try runner.Try) string {
 	if sender, isCanary := e.env.Directory.Get().CanarySender(h); isCanary && e.judge.Homes.Up(sender) {
-		return e.homes.draw([]string{sender, e.env.Self}, draws)
+		return e.homes.draw([]string{sender, e.env.Self}, try.Draws)
 	}
 	homes := append(home.Of(e.env.Directory.Get(), home.SpotOf(h.LogID(), h.Size()), home.Copies, e.judge.Homes.Up), e.env.Self)
-	return e.homes.draw(homes, draws)
+	return e.homes.draw(homes, try.Draws)
 }

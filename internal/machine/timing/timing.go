@@ -38,7 +38,6 @@ var (
 	Trip      = newPhase("trip", nil)
 	Source    = newPhase("hop_source", Trip)
 	Carrier   = newPhase("hop_carrier", Trip)
-	Exit      = newPhase("hop_exit", Trip)
 	Entry     = newPhase("hop_entry", Trip)
 	Home      = newPhase("hop_home", Trip)
 	Log       = newPhase("log", nil)

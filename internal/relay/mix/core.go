@@ -11,6 +11,8 @@ import (
 const (
 	// firstNews is how long a relay that has just started waits to hear whether there are rounds.
 	firstNews = 3 * time.Second
+	// lotLife is how long a round's heads take to leave, after the step that frees them.
+	lotLife = time.Second
 	// quietSteps without a crowd leave too little of the ten minutes for the rest of the road.
 	quietSteps = 480 * round.StepsPerTick
 )
@@ -27,6 +29,9 @@ type Core struct {
 	// round and roundCutoff are the latest news. Both are zero until there is some.
 	round       uint64
 	roundCutoff time.Time
+	// lot is the latest round's, which was heard of at lotHeard.
+	lot      round.Lot
+	lotHeard time.Time
 	// gathererBegan is when the gatherer's clock read zero, or a little later.
 	gathererBegan time.Time
 	// filled is when the crowd last became full, and rules are those of the latest step.
@@ -89,10 +94,10 @@ func (c *Core) Hear(news round.News, report round.Report, sent, now time.Time) {
 	if c.gathererBegan = now.Add(-news.Clock); news.Round == c.round {
 		return
 	}
-	c.round = news.Round
+	c.round, c.lot = news.Round, round.Lot{Turn: news.Turn}
 	// A cutoff that is yet to come would free heads that no crowd has followed.
 	if cutoff := sent.Add(news.Cutoff); news.Frees && cutoff.After(c.roundCutoff) && !cutoff.After(now) {
-		c.roundCutoff = cutoff
+		c.roundCutoff, c.lot.Round, c.lotHeard = cutoff, news.Round, now
 		c.free(cutoff)
 	}
 }
@@ -102,6 +107,17 @@ func (c *Core) free(cutoff time.Time) {
 		c.cutoff = cutoff
 		c.crowd.forgetUntil(cutoff)
 	}
+}
+
+// Lot says where heads go now. A round's carriers serve only while its heads leave.
+// Or else, where rounds are rare, a log could see that many of them lie and then hand out its tags.
+func (c *Core) Lot(now time.Time) round.Lot {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if now.Sub(c.lotHeard) > c.rules.Step+lotLife {
+		return round.Lot{Turn: c.lot.Turn}
+	}
+	return c.lot
 }
 
 // HasCrowd reports whether a full crowd waits.

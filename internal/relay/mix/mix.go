@@ -14,7 +14,6 @@ import (
 	"keelstone.example/treepollen/internal/machine/host"
 	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/machine/must"
-	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/relay/backlog"
 	"keelstone.example/treepollen/internal/relay/listed"
 	"keelstone.example/treepollen/internal/shared/directory"
@@ -24,8 +23,6 @@ import (
 )
 
 const (
-	// Probe asks whether a relay answers.
-	Probe peer.Method[struct{}, struct{}] = "mix.probe"
 	// sweepPerStep is how many heads without a crowd a step asks whether they are done.
 	sweepPerStep = 128
 	publicAtOnce = 256
@@ -64,9 +61,11 @@ type Mix struct {
 	road     *runner.Runner
 	roads    atomic.Pointer[Roads]
 	upstream atomic.Pointer[[]string]
-	public   chan runner.Pending
-	gauge    *gauge
-	watch    watch
+	// hasAuditors is set if upstream names auditors, and not relays.
+	hasAuditors atomic.Bool
+	public      chan runner.Pending
+	gauge       *gauge
+	watch       watch
 	// stirred is raised by a crowd, and by news of a round.
 	stirred  clock.Signal
 	handedIn prometheus.Counter
@@ -91,7 +90,6 @@ func New(env host.Env, room int, hooks Hooks) *Mix {
 		Almanac: hooks.Almanac,
 	})
 	m.backlog.Congested = m.road.Congested
-	Probe.Handle(env.Mux, func(context.Context, string, struct{}) (struct{}, error) { return struct{}{}, nil })
 	m.openWatch()
 	m.registerMetrics()
 	return m

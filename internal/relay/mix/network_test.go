@@ -150,7 +150,7 @@ func (n *network) startAuditor(name string) {
 		gatherer, road := round.NewGatherer(env), runner.New(env, runner.Options{
 			Memory:    64 << 20,
 			Allow:     func(at runner.Stage, _ string) bool { return at >= runner.Entry },
-			Route:     func(_ runner.Stage, h head.Head, _ int) string { return n.homeOf(h, env) },
+			Route:     func(_ runner.Stage, h head.Head, _ runner.Try) string { return n.homeOf(h, env) },
 			Conflicts: func(head.Head) bool { return false },
 			Judge:     func(job *runner.Job) { judging.Go(func() { n.judge(alive, job) }) },
 		})

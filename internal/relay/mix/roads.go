@@ -1,69 +1,69 @@
 package mix
 
 import (
+	"math/bits"
 	"math/rand/v2"
 	"sync"
 
 	"keelstone.example/treepollen/internal/shared/flow/runner"
+	"keelstone.example/treepollen/internal/shared/round"
 )
 
-// MaxColumns is the longest row of the grid.
-const MaxColumns = runner.MaxColumns
+const (
+	// A head that has been drawn so often in vain may go to any relay of the pool, and then to any at all. Two earlier offers count as a draw.
+	drawsInRound, drawsInPool = 3, 6
+	// triesToDraw bounds the search for a carrier that is up.
+	triesToDraw = 8
+)
 
-// Roads draws the way of each head. The relays stand in a grid, row by row in ring order. A head
-// goes along its relay's row to a carrier, and along that column to an exit.
+// Roads draws the carrier of each head. The pool is a stretch of the ring that moves slowly, so its connections stay open.
+// A round's carriers are a few of the pool, and the same at all relays, so heads share frames.
 //
-// Each head's exit is thus drawn evenly from all relays and apart from every other head's, over
-// connections that stay open. An auditor learns nothing from it, even with marked heads of its own.
+// Every relay draws from the same carriers, for each head apart. So an auditor learns nothing from
+// a head's carrier, even with marked heads of its own.
 type Roads struct {
-	mu            sync.Mutex
-	rand          *rand.Rand
-	relays        []string
-	self, columns int
+	mu             sync.Mutex
+	rand           *rand.Rand
+	relays         []string
+	pool, carriers int
 }
 
-// NewRoads returns the roads of relays[self], in rows of at most maxColumns. Outside tests, seed
-// must be secret and random.
-func NewRoads(relays []string, self, maxColumns int, seed [32]byte) *Roads {
+// NewRoads takes the relays in ring order, and the most that a pool and a round have.
+// Outside tests, seed must be secret and random.
+func NewRoads(relays []string, pool, carriers int, seed [32]byte) *Roads {
 	return &Roads{
 		rand:   rand.New(rand.NewChaCha8(seed)), //nolint:gosec // ChaCha8 is a cryptographic generator.
-		relays: relays, self: self, columns: runner.Columns(len(relays), maxColumns),
+		relays: relays, pool: min(pool, len(relays)), carriers: min(carriers, pool, len(relays)),
 	}
 }
 
-// Columns is the length of a row, and so the number of carriers.
-func (r *Roads) Columns() int { return r.columns }
-
-// OneRow reports whether each carrier is its own exit, as in a small network.
-func (r *Roads) OneRow() bool { return r.columns == len(r.relays) }
-
-// Carrier draws the first hop of one of this relay's heads, which may be the relay itself.
-// Columns are drawn by their size. For a carrier that is not up, the next of its column stands in.
-func (r *Roads) Carrier(up func(string) bool) string {
-	return r.firstUp(r.draw(len(r.relays))%r.columns, r.self/r.columns, up)
-}
-
-// Exit draws the next hop of a head that this relay carries. It may be the relay itself.
-func (r *Roads) Exit(up func(string) bool) string {
-	column := r.self % r.columns
-	return r.firstUp(column, r.draw(r.sizeOf(column)), up)
-}
-
-func (r *Roads) draw(n int) int {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.rand.IntN(n)
-}
-
-func (r *Roads) sizeOf(column int) int { return (len(r.relays) - column + r.columns - 1) / r.columns }
-
-// firstUp goes down a column from a row. It names nobody if the whole column is down.
-func (r *Roads) firstUp(column, row int, up func(string) bool) string {
-	size := r.sizeOf(column)
-	for i := range size {
-		if name := r.relays[column+(row+i)%size*r.columns]; up(name) {
+// Carrier draws a relay that is up, which may be this one. It may find none.
+func (r *Roads) Carrier(lot round.Lot, try runner.Try, up func(string) bool) string {
+	for range triesToDraw {
+		if name := r.draw(lot, try.Draws+try.Offers/2); up(name) {
 			return name
 		}
 	}
 	return ""
+}
+
+func (r *Roads) draw(lot round.Lot, draws int) string {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	var inPool int
+	switch {
+	case draws >= drawsInPool:
+		return r.relays[r.rand.IntN(len(r.relays))]
+	case draws >= drawsInRound || lot.Round == 0:
+		inPool = r.rand.IntN(r.pool)
+	default:
+		inPool = (partOf(r.pool, lot.Round) + r.rand.IntN(r.carriers)) % r.pool
+	}
+	return r.relays[(partOf(len(r.relays), uint64(lot.Turn)<<48)+inPool)%len(r.relays)]
+}
+
+// partOf reads its second argument as a fraction, so that relays whose editions differ in a few nodes still nearly agree.
+func partOf(whole int, fraction uint64) int {
+	part, _ := bits.Mul64(uint64(whole), fraction)
+	return int(part)
 }

@@ -2,48 +2,80 @@ package mix
 
 import (
 	"context"
+	"maps"
 	"math"
+	"math/rand/v2"
+	"slices"
 	"sync"
 	"testing"
 	"time"
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/bubble"
+	"keelstone.example/treepollen/internal/shared/flow/runner"
+	"keelstone.example/treepollen/internal/shared/round"
 )
 
-func allRoads(relays, columns int) (names []string, roads map[string]*Roads) {
-	roads = map[string]*Roads{}
+func carriersOf(relays int, seed byte, lot round.Lot, try runner.Try, up func(string) bool) map[string]int {
+	const draws = 40_000
+	var names []string
 	for i := range relays {
 		names = append(names, relayName(i))
 	}
-	for i, name := range names {
-		roads[name] = NewRoads(names, i, columns, [32]byte{byte(i), byte(i >> 8)})
+	roads, carriers := NewRoads(names, runner.PoolSize, runner.RoundCarriers, [32]byte{seed}), map[string]int{}
+	for range draws {
+		carriers[roads.Carrier(lot, try, up)]++
 	}
-	return names, roads
+	return carriers
 }
 
-func TestTheExitIsEvenFromEveryRelayOfAnyGrid(t *testing.T) {
-	const each = 400
-	for _, relays := range []int{3, 5, 6, 11, 17, 23} {
-		names, roads := allRoads(relays, 5)
-		for _, from := range names {
-			first, second := map[string]int{}, map[string]int{}
-			for range each * relays {
-				carrier := roads[from].Carrier(allUp)
-				other := carrier
-				for other == carrier {
-					other = roads[from].Carrier(allUp)
-				}
-				first[roads[carrier].Exit(allUp)]++
-				second[roads[other].Exit(allUp)]++
-			}
-			for _, exit := range names {
-				// A second road avoids the first one's column, which favours short columns a little.
-				if math.Abs(float64(first[exit]-each)) > each/5 || math.Abs(float64(second[exit]-each)) > each/3 {
-					t.Errorf("of %d relays, %s exits at %s %d and %d times, want %d", relays, from, exit, first[exit], second[exit], each)
-				}
+func wantEven(t *testing.T, carriers map[string]int, count int) {
+	t.Helper()
+	counts := slices.Collect(maps.Values(carriers))
+	if len(carriers) != count || slices.Max(counts) > 2*slices.Min(counts) || count <= runner.RoundCarriers && 5*slices.Max(counts) > 6*slices.Min(counts) {
+		t.Errorf("want %d even carriers, got %v", count, carriers)
+	}
+}
+
+func TestAllRelaysDrawEvenlyFromTheSameCarriers(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	for _, relays := range []int{3, 5, 16, 17, 100, 101, 400} {
+		lot := round.Lot{Turn: uint16(random.Uint32()), Round: random.Uint64()}
+		for try, count := range map[runner.Try]int{
+			{}: min(relays, runner.RoundCarriers), {Offers: 2}: min(relays, runner.RoundCarriers),
+			{Draws: drawsInRound}: min(relays, runner.PoolSize), {Offers: 2 * drawsInPool}: relays,
+		} {
+			one, other := carriersOf(relays, 1, lot, try, allUp), carriersOf(relays, 2, lot, try, allUp)
+			if wantEven(t, one, count); !maps.EqualFunc(one, other, func(int, int) bool { return true }) {
+				t.Errorf("of %d relays, one draws from %v and another from %v", relays, one, other)
 			}
 		}
+	}
+}
+
+func TestOverADayEveryRelayCarriesAsMuch(t *testing.T) {
+	const relays, each = 400, 1000
+	var names []string
+	for i := range relays {
+		names = append(names, relayName(i))
+	}
+	roads, random, carriers := NewRoads(names, runner.PoolSize, runner.RoundCarriers, [32]byte{}), rand.New(rand.NewPCG(1, 1)), map[string]int{}
+	for range relays * each {
+		carriers[roads.Carrier(round.Lot{Turn: uint16(random.Uint32()), Round: random.Uint64()}, runner.Try{}, allUp)]++
+	}
+	for _, name := range names {
+		if math.Abs(float64(carriers[name]-each)) > each/5 {
+			t.Errorf("%s carries %d heads, want %d", name, carriers[name], each)
+		}
+	}
+}
+
+func TestARoundsCarriersServeOnlyWhileItsHeadsLeave(t *testing.T) {
+	now := time.Unix(1e9, 0)
+	core := NewCore(now)
+	core.Hear(round.News{Round: 7, Frees: true, Turn: 9}, round.Report{}, now, now)
+	if fresh, stale := core.Lot(now), core.Lot(now.Add(2*lotLife)); fresh != (round.Lot{Turn: 9, Round: 7}) || stale != (round.Lot{Turn: 9}) {
+		t.Errorf("the lot is %+v, and later %+v", fresh, stale)
 	}
 }
 
@@ -79,14 +111,11 @@ func TestASecondRoadIsAnotherAndAsEven(t *testing.T) {
 
 func allUp(string) bool { return true }
 
-// Or else an exit of that column would know that a head is from another row.
-func TestACarrierThatIsDownClosesNoColumn(t *testing.T) {
-	names, roads := allRoads(10, 5)
-	carriers := map[string]int{}
-	for range 1000 {
-		carriers[roads[names[0]].Carrier(func(name string) bool { return name != names[1] })]++
-	}
-	if carriers[names[1]] > 0 || math.Abs(float64(carriers[names[6]]-200)) > 50 {
+// A stand-in from outside the round's carriers would carry only the heads of relays that miss one.
+func TestACarrierThatIsDownLeavesItsHeadsToTheRoundsOthers(t *testing.T) {
+	lot := round.Lot{Round: 1}
+	carriers := carriersOf(400, 1, lot, runner.Try{}, func(name string) bool { return name != relayName(1) })
+	if wantEven(t, carriers, runner.RoundCarriers-1); carriers[relayName(1)] > 0 {
 		t.Errorf("the carriers are %v", carriers)
 	}
 }

@@ -4,45 +4,61 @@ import (
 	"crypto/rand"
 	mathrand "math/rand/v2"
 	"slices"
+	"time"
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/shared/directory"
 	"keelstone.example/treepollen/internal/shared/flow"
 	"keelstone.example/treepollen/internal/shared/flow/runner"
+	"keelstone.example/treepollen/internal/shared/home"
 )
 
-// mostDraws in vain mean that this relay reaches hardly any other. It is then the next hop itself.
+// mostDraws in vain mean that this relay reaches hardly any other. It is then the carrier itself.
 const mostDraws = 24
 
 func (m *Mix) allow(at runner.Stage, from string) bool {
-	d := m.env.Directory.Get()
-	columnOf := func(name string) int {
-		return slices.IndexFunc(d.Relays(), func(node directory.Node) bool { return node.Name == name }) % runner.Columns(len(d.Relays()), MaxColumns)
-	}
-	node, _ := d.Node(from)
-	return node.Role == directory.Relay && at != runner.Home && (at != runner.Exit || columnOf(from) == columnOf(m.env.Self))
+	node, _ := m.env.Directory.Get().Node(from)
+	return node.Role == directory.Relay && at != runner.Home
 }
 
-func (m *Mix) route(to runner.Stage, _ head.Head, draws int) string {
+func (m *Mix) route(to runner.Stage, h head.Head, try runner.Try) string {
+	switch {
+	case try.Draws >= mostDraws && m.isCutOff():
+		return flow.Nowhere
+	case to == runner.Carrier:
+		return m.drawCarrier(try)
+	case try == runner.Try{}:
+		return m.homeOf(h)
+	}
+	// The home may be why the last try failed. This relay's own auditors know which homes are well.
+	return m.drawUpstream()
+}
+
+func (m *Mix) drawCarrier(try runner.Try) string {
 	// A head that is drawn again stays here only if this relay leads on. Or else, cut off, it would
-	// gather all its own heads as their exit, and an auditor would know whose they are.
+	// gather all its own heads as their carrier, and an auditor would know whose they are.
 	isUp := func(name string) bool {
-		if name == m.env.Self && draws > 0 {
+		if name == m.env.Self && try.Draws > 0 {
 			return slices.ContainsFunc(*m.upstream.Load(), m.road.IsSteady)
 		}
 		return m.road.Reaches(name)
 	}
-	switch {
-	case draws >= mostDraws && m.isCutOff():
-		return flow.Nowhere
-	case to == runner.Entry:
-		return m.drawUpstream()
-	case draws%mostDraws == mostDraws-1 && isUp(m.env.Self):
+	if try.Draws%mostDraws == mostDraws-1 && isUp(m.env.Self) {
 		return m.env.Self
-	case to == runner.Carrier:
-		return m.roads.Load().Carrier(isUp)
 	}
-	return m.roads.Load().Exit(isUp)
+	return m.roads.Load().Carrier(m.core.Lot(time.Now()), try, isUp)
+}
+
+// homeOf waits for no connection: a head whose homes have none open goes to an upstream node.
+func (m *Mix) homeOf(h head.Head) string {
+	if m.hasAuditors.Load() {
+		for _, name := range m.env.Directory.Get().Shards(directory.Auditor)[home.SpotOf(h.LogID(), h.Size()).Shard()].Present {
+			if m.road.IsOpen(name) {
+				return name
+			}
+		}
+	}
+	return m.drawUpstream()
 }
 
 func (m *Mix) isCutOff() bool { return len(*m.upstream.Load()) == 0 }
@@ -57,31 +73,25 @@ func (m *Mix) drawUpstream() string {
 
 func (m *Mix) lookUpstream() (inReach bool) {
 	names, relays := m.hooks.Upstream()
-	if inReach = len(names) > 0; !inReach {
+	inReach = len(names) > 0
+	if m.hasAuditors.Store(inReach); !inReach {
 		names, inReach = relays, m.follower.ReachesAuditor()
 	}
 	m.upstream.Store(&names)
 	return inReach
 }
 
-// follow lays new roads if the relays have changed.
+// follow lays new roads for each edition.
 func (m *Mix) follow(d *directory.Directory) {
 	if d == m.followed {
 		return
 	}
 	m.followed = d
-	same := func(node directory.Node, name string) bool { return node.Name == name }
-	if old := m.roads.Load(); old != nil && slices.EqualFunc(d.Relays(), old.relays, same) {
-		return
-	}
 	var names []string
 	for _, node := range d.Relays() {
 		names = append(names, node.Name)
 	}
-	if !slices.Contains(names, m.env.Self) { // It has been removed, and has yet to stop.
-		names = append(names, m.env.Self)
-	}
 	var seed [32]byte
 	_, _ = rand.Read(seed[:]) // It never fails.
-	m.roads.Store(NewRoads(names, slices.Index(names, m.env.Self), MaxColumns, seed))
+	m.roads.Store(NewRoads(names, runner.PoolSize, runner.RoundCarriers, seed))
 }

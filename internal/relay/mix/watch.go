@@ -99,6 +99,7 @@ func (m *Mix) keepWatch(ctx context.Context) {
 		} else if probed != "" && !m.isCutOff() {
 			found.ForRoad = min(saved.ForRoad+passed, maxQuiet)
 		}
+		m.road.CloseIdle()
 		if probed = m.drawUpstream(); probed != "" {
 			m.road.Probe(probed)
 		}

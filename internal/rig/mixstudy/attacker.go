@@ -1,7 +1,6 @@
 package main
 
 import (
-	"math"
 	"math/rand/v2"
 
 	"keelstone.example/treepollen/internal/relay/mix"
@@ -28,10 +27,6 @@ type sighting struct {
 	step              int
 	// company has the relays of the marked heads that came in the same part.
 	company []int
-	// sealedFrom has the relays from which colluding carriers took sealed heads for this exit in
-	// this step. sealedSeen says that the tag was among them.
-	sealedFrom []int
-	sealedSeen bool
 }
 
 // attacker is a log with some relays and auditors on its side. It knows when each tag was
@@ -86,7 +81,11 @@ func (r *run) mark(relay int, leaves func() int) {
 }
 
 // tells reports whether the auditor that an exit uses in this step is on the attacker's side.
+// In the product a tag goes straight to its home, which the log chooses by the tag's size.
 func (r *run) tells(exit int) bool {
+	if !r.onRing() {
+		return r.tellers > 0
+	}
 	steady := int(rand.NewPCG(uint64(r.step), uint64(exit)).Uint64() % steadyAuditors)
 	return (exit*steadyAuditors+steady)%auditors < r.tellers
 }
@@ -97,7 +96,7 @@ func (r *run) see(t *trace, s sighting) {
 	}
 }
 
-// compareNotes sets this step's sightings beside the marked and sealed heads of the same step.
+// compareNotes sets this step's sightings beside the marked heads of the same step.
 func (r *run) compareNotes() {
 	marks := r.marks[r.step]
 	delete(r.marks, r.step)
@@ -107,7 +106,7 @@ func (r *run) compareNotes() {
 	type mark struct{ relay, carrier int }
 	byExit := make([][]mark, len(r.cores))
 	for _, relay := range marks {
-		if carrier, exit := r.draw(relay, false); !r.drop || !r.colludes[carrier] {
+		if carrier, exit := r.draw(relay, 0, false); !r.drop || !r.colludes[carrier] {
 			byExit[exit] = append(byExit[exit], mark{relay, carrier})
 		}
 	}
@@ -118,24 +117,6 @@ func (r *run) compareNotes() {
 				s.company = append(s.company, m.relay)
 			}
 		}
-		if r.road == "blind" && s.where == atAuditor && !r.drop {
-			if s.sealedFrom = r.sealedFor(s.exit); s.sealedSeen {
-				s.sealedFrom = append(s.sealedFrom, at.trace.relay)
-			}
-		}
 	}
 	r.seen = r.seen[:0]
-}
-
-// sealedFor draws the relays whose other clients' heads colluding carriers took to an exit.
-func (r *run) sealedFor(exit int) (relays []int) {
-	columns := r.roads[exit].Columns()
-	for carrier := exit % columns; carrier < len(r.cores); carrier += columns {
-		for relay := carrier / columns * columns; r.colludes[carrier] && relay < min((carrier/columns+1)*columns, len(r.cores)); relay++ {
-			if r.rand.Float64() > math.Exp(-float64(r.leaving[relay])*headsPerHandIn/float64(len(r.cores))) {
-				relays = append(relays, relay)
-			}
-		}
-	}
-	return relays
 }

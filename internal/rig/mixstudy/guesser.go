@@ -65,7 +65,7 @@ func (g *guesser) guess(t *trace) (best int) {
 // possible rules out what needs no training.
 func (g *guesser) possible(t *trace, relay int) bool {
 	for _, s := range t.sightings {
-		if s.where == atCarrier && s.from != relay || s.where == atExit && g.road != "blind" && g.relation(s.from, relay) == 0 {
+		if s.where == atCarrier && s.from != relay || s.where == atExit && g.relation(s.from, relay) == 0 {
 			return false
 		}
 	}
@@ -109,10 +109,6 @@ func (g *guesser) describe(features []int32, t *trace, relay int) []int32 {
 			}
 		}
 		add(2, s.where, min(same, 3), band(near))
-		if slices.Contains(s.sealedFrom, relay) {
-			add(3, rank, 0, 0)
-			add(3, 0, 1, 0)
-		}
 	}
 	last, next := g.releasesAround(relay, handedIn, first)
 	add(4, last, 0, 0)
@@ -125,16 +121,11 @@ func (g *guesser) describe(features []int32, t *trace, relay int) []int32 {
 
 // relation is 2 if seen is the relay, 1 if it is one of its carriers, and else 0.
 func (g *guesser) relation(seen, relay int) int {
-	columns := g.roads[0].Columns()
 	switch {
 	case seen == relay:
 		return 2
-	case g.onRing() && g.distance(relay, seen) <= ringCarriers:
+	case !g.onRing() || g.distance(relay, seen) <= ringCarriers:
 		return 1
-	case g.onRing():
-		return 0
-	case seen/columns == relay/columns, seen < columns && relay/columns*columns+seen >= len(g.cores):
-		return 1 // The first row stands in where the last is short.
 	}
 	return 0
 }

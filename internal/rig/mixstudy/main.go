@@ -6,8 +6,7 @@
 //
 //	go run ./internal/rig/mixstudy -attacks watch,sweep,flood
 //	go run ./internal/rig/mixstudy -crowds local -roads ring -tellers 80   # the first design
-//	go run ./internal/rig/mixstudy -roads grid,blind -drop=false
-//	go run ./internal/rig/mixstudy -cpu
+//	go run ./internal/rig/mixstudy -timed                                  # the log's best hours
 package main
 
 import (
@@ -20,7 +19,7 @@ import (
 	"strings"
 	"time"
 
-	"keelstone.example/treepollen/internal/relay/mix"
+	"keelstone.example/treepollen/internal/shared/flow/runner"
 )
 
 type options struct {
@@ -28,16 +27,17 @@ type options struct {
 	setting
 	rates                           string
 	relays, colluders, worlds, need int
-	cpu                             bool
 }
 
 func main() {
 	var o options
 	flag.StringVar(&o.rates, "rates", "11000,460,140", "hand-ins a second")
 	flag.StringVar(&o.crowds, "crowds", "rounds", "some of rounds, local")
-	flag.StringVar(&o.road, "roads", "grid", "some of grid, ring, fixed, blind")
+	flag.StringVar(&o.road, "roads", "pool", "some of pool, ring, fixed")
 	flag.StringVar(&o.attack, "attacks", "watch", "some of watch, sweep, flood")
-	flag.IntVar(&o.columns, "columns", mix.MaxColumns, "the longest row of the grid")
+	flag.IntVar(&o.pool, "pool", runner.PoolSize, "relays that carry heads at one time")
+	flag.IntVar(&o.carriers, "carriers", runner.RoundCarriers, "those of them that carry a round's heads")
+	flag.BoolVar(&o.timed, "timed", false, "the log hands out tags only while the pool has the most colluders")
 	flag.IntVar(&o.need, "need", 0, "relays whose crowds make a round (default: as the product)")
 	flag.IntVar(&o.tellers, "tellers", 1, "auditors, of 80, that tell the log what they see")
 	flag.DurationVar(&o.stall, "stall", 3*time.Second, "how long the log keeps an auditor waiting over a tag")
@@ -50,7 +50,6 @@ func main() {
 	flag.IntVar(&o.worlds, "worlds", 8, "draws of the ring and the colluders")
 	flag.IntVar(&o.tags, "tags", 20_000, "tags in each world, half of them for training")
 	flag.IntVar(&o.forks, "forks", 4_000, "forks in each world")
-	flag.BoolVar(&o.cpu, "cpu", false, "only time the blind hop's cryptography")
 	flag.Parse()
 	if err := o.study(); err != nil {
 		fmt.Fprintln(os.Stderr, "mixstudy:", err)
@@ -59,19 +58,16 @@ func main() {
 }
 
 func (o options) study() error {
-	if o.colluders < 0 || o.relays < o.colluders+3 || o.worlds < 1 || o.columns < 1 || o.need < 0 || o.tags < 100 || o.forks < 100 {
-		return errors.New("need at least 3 honest relays, 1 world, 1 column, 100 tags and 100 forks")
+	if o.colluders < 0 || o.relays < o.colluders+3 || o.worlds < 1 || min(o.pool, o.carriers) < 1 || o.need < 0 || o.tags < 100 || o.forks < 100 {
+		return errors.New("need at least 3 honest relays, 1 world, 1 carrier, 100 tags and 100 forks")
 	}
 	settings, err := o.settings()
 	if err != nil {
 		return err
 	}
-	worlds, heads, err := o.build()
+	worlds, err := o.build()
 	if err != nil {
 		return err
-	}
-	if o.cpu {
-		return timeBlindHop(os.Stdout, heads, o.relays)
 	}
 	fmt.Println(tableHead)
 	for _, s := range settings {
@@ -80,26 +76,23 @@ func (o options) study() error {
 	return nil
 }
 
-func (o options) build() (worlds []*world, heads *stock, err error) {
-	if heads, err = newStock(timedHeads); err != nil {
-		return nil, nil, err
-	}
+func (o options) build() (worlds []*world, err error) {
 	for seed := range o.worlds {
-		w, err := newWorld(o.relays, o.colluders, uint64(seed), heads.log)
+		w, err := newWorld(o.relays, o.colluders, uint64(seed))
 		if err != nil {
-			return nil, nil, err
+			return nil, err
 		}
 		if worlds = append(worlds, w); o.need > 0 {
 			w.rules.Need = o.need
 		}
 	}
-	return worlds, heads, nil
+	return worlds, nil
 }
 
 // settings returns every combination of the listed values.
 func (o options) settings() (settings []setting, err error) {
 	crowds, crowdsErr := someOf(o.crowds, "rounds", "local")
-	roads, roadsErr := someOf(o.road, "grid", "ring", "fixed", "blind")
+	roads, roadsErr := someOf(o.road, "pool", "ring", "fixed")
 	attacks, attacksErr := someOf(o.attack, "watch", "sweep", "flood")
 	if err := errors.Join(crowdsErr, roadsErr, attacksErr); err != nil {
 		return nil, err

@@ -12,10 +12,10 @@ import (
 const (
 	// judging is how long auditors take over a head if the log is prompt.
 	judging = 300 * time.Millisecond
-	// toAuditor is a beat at the carrier and one at the exit.
+	// toAuditor allows a carrier two beats for its part of a round.
 	toAuditor = 2*runner.Beat + latency
 	// thereAndBack is the way to the home and back. An auditor keeps a frame half a beat on average, and each relay until the next.
-	thereAndBack = toAuditor + 3*latency + 3*runner.Beat/2 + 2*runner.Beat
+	thereAndBack = toAuditor + 2*latency + runner.Beat/2 + runner.Beat
 	// interimAfter is when a home says that it has a head which it has not judged yet.
 	interimAfter = 2 * runner.Beat
 	beatsPerStep = int(time.Second/runner.Beat) / stepsPerSecond
@@ -56,30 +56,27 @@ type answer struct {
 
 func anyRelay(string) bool { return true }
 
-// draw returns the relays on one road of a head. The carrier is the head's own relay if it has none.
+// draw returns the relays on one road of a head, after so many earlier offers.
 //
-//   - grid is the product's.
+//   - pool is the product's. Its carrier is also its exit.
 //   - ring is the first design's: one of 16 carriers, which draws two exits for each step. A
-//     head that is offered again, or was released by a pooled crowd, has no carrier.
+//     head that is offered again, or was released by a pooled crowd, has its own relay for a carrier.
 //   - fixed is the ring without its second hop.
-//   - blind is the grid with each head sealed to its exit, which is then never its carrier.
-func (r *run) draw(relay int, direct bool) (carrier, exit int) {
-	if r.onRing() {
-		if carrier = relay; !direct {
-			carrier = r.after(relay, 1+r.rand.IntN(min(ringCarriers, len(r.names)-1)))
-		}
-		if r.road == "fixed" {
-			return carrier, carrier
-		}
-		draws := rand.NewPCG(uint64(r.step), uint64(2*carrier+r.rand.IntN(2)))
-		return carrier, int(draws.Uint64() % uint64(len(r.names)))
+func (r *run) draw(relay, offers int, pooled bool) (carrier, exit int) {
+	if !r.onRing() {
+		lot := r.cores[relay].Lot(epoch.Add(r.now()))
+		lot.Turn = r.turn
+		carrier = r.number[r.roads[relay].Carrier(lot, runner.Try{Offers: offers}, anyRelay)]
+		return carrier, carrier
 	}
-	carrier = r.number[r.roads[relay].Carrier(anyRelay)]
-	exit = r.number[r.roads[carrier].Exit(anyRelay)]
-	for r.road == "blind" && carrier == exit && !r.roads[relay].OneRow() {
-		carrier = r.number[r.roads[exit].Exit(anyRelay)]
+	if carrier = relay; offers == 0 && !pooled {
+		carrier = r.after(relay, 1+r.rand.IntN(min(ringCarriers, len(r.names)-1)))
 	}
-	return carrier, exit
+	if r.road == "fixed" {
+		return carrier, carrier
+	}
+	draws := rand.NewPCG(uint64(r.step), uint64(2*carrier+r.rand.IntN(2)))
+	return carrier, int(draws.Uint64() % uint64(len(r.names)))
 }
 
 func (s setting) onRing() bool { return s.road == "ring" || s.road == "fixed" }
@@ -97,9 +94,9 @@ func (r *run) beat(beat int) {
 	}
 }
 
-// inWave is the beat at which a result is back on a busy road. Each of four hops keeps it until its next beat.
+// inWave is the beat at which a result is back on a busy road. Each of two hops keeps it until its next beat.
 func inWave(beat int, wait time.Duration) int {
-	const hopsBack, lateAfter = 4, 5 * runner.Beat
+	const hopsBack, lateAfter = 2, 5 * runner.Beat
 	waveAfter := func(wait time.Duration) int {
 		ready := beat + 1 + int((toAuditor+latency+wait)/runner.Beat)
 		return ready/beatsPerStep*beatsPerStep + beatsPerStep - 1
@@ -120,7 +117,7 @@ func (r *run) fly(beat, relay int, offer uint64, t *trace) {
 		r.answers[due] = append(r.answers[due], answer{relay, flow.Result{Offer: offer, Receipt: []byte{}, Interim: interim}})
 	}
 	if t == nil {
-		if carrier, exit := r.draw(relay, false); !r.drop || !r.colludes[carrier] && !r.colludes[exit] {
+		if carrier, exit := r.draw(relay, 0, false); !r.drop || !r.colludes[carrier] && !r.colludes[exit] {
 			if reply(judging, false); r.waves && r.interims {
 				reply(interimAfter, true)
 			}
@@ -128,7 +125,7 @@ func (r *run) fly(beat, relay int, offer uint64, t *trace) {
 		return
 	}
 	t.offers++
-	if carrier, exit := r.draw(relay, t.pooled || t.offers > 1); !r.pass(t, carrier, exit) {
+	if carrier, exit := r.draw(relay, t.offers-1, t.pooled); !r.pass(t, carrier, exit) {
 		return
 	}
 	if t.arrived == 0 {
@@ -147,10 +144,7 @@ func (r *run) fly(beat, relay int, offer uint64, t *trace) {
 // pass shows a head to those on its road who collude, and reports whether it reaches an auditor.
 func (r *run) pass(t *trace, carrier, exit int) bool {
 	if r.colludes[carrier] {
-		if r.road != "blind" || r.colludes[exit] && !r.drop {
-			r.see(t, sighting{where: atCarrier, from: t.relay})
-		}
-		if r.drop {
+		if r.see(t, sighting{where: atCarrier, from: t.relay}); r.drop {
 			return false
 		}
 	}
@@ -159,7 +153,7 @@ func (r *run) pass(t *trace, carrier, exit int) bool {
 			return false
 		}
 	} else if r.tells(exit) {
-		r.see(t, sighting{where: atAuditor, from: exit, exit: exit, sealedSeen: r.road == "blind" && r.colludes[carrier]})
+		r.see(t, sighting{where: atAuditor, from: exit, exit: exit})
 	}
 	return true
 }

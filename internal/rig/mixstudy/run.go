@@ -12,6 +12,8 @@ import (
 
 const (
 	stepsPerSecond = round.StepsPerTick
+	// The pool jumps this often, so that a short run meets the pools of a whole day.
+	stepsPerTurn = 2
 	// latency is one way between any two nodes.
 	latency = 40 * time.Millisecond
 	// headsPerHandIn is how many of a client's heads go up, on average.
@@ -24,7 +26,8 @@ type setting struct {
 	crowds          string
 	road            string
 	attack          string
-	columns         int
+	pool, carriers  int
+	timed           bool          // tags come only while the pool has the most colluders
 	tellers         int           // auditors, of 80, that tell the log what they see
 	stall           time.Duration // how long the log keeps an auditor waiting over a tag
 	feed            time.Duration // from the first auditor to all
@@ -70,6 +73,8 @@ type run struct {
 	heads []*pending
 	rule  crowdRule
 	step  int
+	// turn is where the pool begins.
+	turn uint16
 
 	arrival []time.Duration // of each relay's next client
 	// clients counts those whose heads each relay holds, and leaving those that go in this step.
@@ -87,14 +92,14 @@ func newRun(w *world, s setting, seed uint64) *run {
 	n := len(w.names)
 	r := &run{
 		world: w, setting: s, rand: rand.New(rand.NewPCG(seed, 2)),
-		clients: make([]int, n), leaving: make([]int, n), answers: map[int][]answer{}, attacker: newAttacker(n),
+		clients: make([]int, n), leaving: make([]int, n), answers: map[int][]answer{}, attacker: newAttacker(n), turn: w.worstTurn(s.pool),
 	}
 	for relay := range n {
 		var roadSeed [32]byte
 		binary.BigEndian.PutUint64(roadSeed[:], r.rand.Uint64())
 		r.cores = append(r.cores, mix.NewCore(epoch))
 		r.heads = append(r.heads, newPending())
-		r.roads = append(r.roads, mix.NewRoads(w.names, relay, s.columns, roadSeed))
+		r.roads = append(r.roads, mix.NewRoads(w.names, s.pool, s.carriers, roadSeed))
 		r.arrival = append(r.arrival, r.gap(relay))
 	}
 	if r.rule = newRounds(r); s.crowds == "local" {
@@ -112,7 +117,9 @@ func (r *run) play() {
 	tracing := int(max(30, 300_000/r.rate) * stepsPerSecond)
 	handIns := float64(tracing) / stepsPerSecond * r.rate
 	for r.step < warmUp+tracing || r.open > 0 && r.step < warmUp+tracing+3600*stepsPerSecond {
-		r.step++
+		if r.step++; !r.timed && r.step%stepsPerTurn == 0 {
+			r.turn = uint16(r.rand.Uint32()) //nolint:gosec // Any 16 bits do.
+		}
 		r.tagChance, r.forkWeight = 0, 0
 		if r.step > warmUp && r.step <= warmUp+tracing {
 			r.tagChance, r.forkWeight = float64(r.tags)/handIns, float64(r.forks)/handIns/float64(len(r.cores))

@@ -1,14 +1,13 @@
 package main
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"os"
 	"testing"
 	"time"
 
-	"keelstone.example/treepollen/internal/relay/mix"
+	"keelstone.example/treepollen/internal/shared/flow/runner"
 )
 
 func TestTheProductHidesFromAnAttackerThatBeatsLocalCrowds(t *testing.T) {
@@ -16,10 +15,10 @@ func TestTheProductHidesFromAnAttackerThatBeatsLocalCrowds(t *testing.T) {
 		t.Skip("set TREEPOLLEN_LONG=1 to run 400 relays")
 	}
 	s := setting{
-		rate: 2000, crowds: "rounds", road: "grid", attack: "flood", columns: mix.MaxColumns, tellers: auditors,
+		rate: 2000, crowds: "rounds", road: "pool", attack: "flood", pool: runner.PoolSize, carriers: runner.RoundCarriers, tellers: auditors,
 		stall: 3 * time.Second, feed: time.Second, interims: true, waves: true, drop: true, tags: 6000, forks: 500,
 	}
-	worlds, _, err := options{setting: s, relays: 400, colluders: 20, worlds: 1}.build()
+	worlds, err := options{setting: s, relays: 400, colluders: 20, worlds: 1}.build()
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -42,10 +41,10 @@ func TestAtHourlyTrafficTheProductMeetsItsGoalAndHidesMoreThanFixedCarriers(t *t
 		t.Skip("set TREEPOLLEN_LONG=1 to run 400 relays")
 	}
 	s := setting{
-		rate: 11_000, crowds: "rounds", road: "grid", attack: "flood", columns: mix.MaxColumns, tellers: auditors,
+		rate: 11_000, crowds: "rounds", road: "pool", attack: "flood", pool: runner.PoolSize, carriers: runner.RoundCarriers, tellers: auditors,
 		feed: 1500 * time.Millisecond, interims: true, waves: true, drop: true, tags: 6000, forks: 1000, inherited: true,
 	}
-	worlds, _, err := options{setting: s, relays: 400, colluders: 20, worlds: 1}.build()
+	worlds, err := options{setting: s, relays: 400, colluders: 20, worlds: 1}.build()
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -73,30 +72,5 @@ func TestAtHourlyTrafficTheProductMeetsItsGoalAndHidesMoreThanFixedCarriers(t *t
 	s.crowds, s.road, s.inherited = "local", "fixed", false
 	if weak := measure(s, worlds); weak.linked < 0.45 {
 		t.Errorf("with fixed carriers the guesser places only %.0f%% of tags", 100*weak.linked)
-	}
-}
-
-func TestOnlyItsExitOpensAnEnvelope(t *testing.T) {
-	heads, err := newStock(3)
-	if err != nil {
-		t.Fatal(err)
-	}
-	exit, _ := newExitKey()
-	carrier, _ := newExitKey()
-	e, err := seal(exit.PublicKey(), heads.heads)
-	if err != nil {
-		t.Fatal(err)
-	}
-	if _, err := e.open(carrier); err == nil {
-		t.Error("the carrier opened it")
-	}
-	checkpoints, err := e.open(exit)
-	if err != nil || len(checkpoints) != 3 {
-		t.Fatalf("the exit got %d heads: %v", len(checkpoints), err)
-	}
-	for i, h := range heads.heads {
-		if !bytes.Equal(checkpoints[i], h.Bytes()) {
-			t.Errorf("head %d came out as %q", i, checkpoints[i])
-		}
 	}
 }

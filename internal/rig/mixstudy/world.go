@@ -1,8 +1,6 @@
 package main
 
 import (
-	"crypto/sha256"
-	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
 
@@ -12,31 +10,6 @@ import (
 	"keelstone.example/treepollen/internal/shared/directory"
 	"keelstone.example/treepollen/internal/shared/round"
 )
-
-// stock is a supply of signed heads. A head's size is its number plus one.
-type stock struct {
-	log   head.LogConfig
-	logs  *head.Logs
-	heads []head.Head
-}
-
-func newStock(n int) (*stock, error) {
-	signer := headtest.NewSigner("study.example/log")
-	logs, err := head.NewLogs([]head.LogConfig{signer.Config()})
-	if err != nil {
-		return nil, err
-	}
-	s := &stock{log: signer.Config(), logs: logs}
-	for i := range n {
-		root := sha256.Sum256(binary.AppendVarint(nil, int64(i)))
-		h, err := logs.Open(signer.Sign(head.Tree{N: int64(i + 1), Hash: root}))
-		if err != nil {
-			return nil, err
-		}
-		s.heads = append(s.heads, h)
-	}
-	return s, nil
-}
 
 // world is one draw of a ring and of the colluders. A relay's number is its place on the ring.
 type world struct {
@@ -48,8 +21,8 @@ type world struct {
 	colludes []bool
 }
 
-func newWorld(relays, colluders int, seed uint64, log head.LogConfig) (*world, error) {
-	spec := directory.Spec{Serial: 1, Predictable: true, Logs: []head.LogConfig{log}}
+func newWorld(relays, colluders int, seed uint64) (*world, error) {
+	spec := directory.Spec{Serial: 1, Predictable: true, Logs: []head.LogConfig{headtest.NewSigner("study.example/log").Config()}}
 	spec.Nodes = []directory.Node{hosttest.Node("auditor", directory.Auditor)}
 	harmonic := 0.0
 	for i := range relays {
@@ -80,6 +53,23 @@ func (w *world) after(relay, places int) int { return (relay + places) % len(w.n
 
 // distance is how many places to lies after from.
 func (w *world) distance(from, to int) int { return (to - from + len(w.names)) % len(w.names) }
+
+// worstTurn is where a pool of that size has the most colluders.
+func (w *world) worstTurn(pool int) (turn uint16) {
+	most := -1
+	for start := range w.names {
+		colluders := 0
+		for i := range pool {
+			if w.colludes[w.after(start, i)] {
+				colluders++
+			}
+		}
+		if colluders > most {
+			most, turn = colluders, uint16(start<<16/len(w.names)+1) //nolint:gosec // It is a part of 1<<16.
+		}
+	}
+	return turn
+}
 
 // busiestShare is what guessing the busiest relay places, of the tags at honest relays.
 func (w *world) busiestShare() float64 {

@@ -91,7 +91,7 @@ func (c *chaos) forge(env host.Env) func(context.Context) {
 	return func(ctx context.Context) {
 		offerer := frames.NewOfferer(ctx, env.Net)
 		for clock.Sleep(ctx, time.Second) {
-			for at, nodes := range map[runner.Stage][]string{runner.Carrier: c.relays, runner.Exit: c.relays, runner.Entry: c.auditors} {
+			for at, nodes := range map[runner.Stage][]string{runner.Carrier: c.relays, runner.Entry: c.auditors} {
 				offerer.Offer(nodes[rand.IntN(len(nodes))], frames.Lane{At: at}, frames.Item{Offer: frames.OfferOf(forgery)})
 			}
 		}

@@ -15,6 +15,8 @@ const (
 	recent = 0.12
 	// leastWindow lets a link start. On a slow road every sender has that many heads in line, so it must be small.
 	leastWindow = 1
+	// Some of a relay's own heads always wait, for a liar or a new connection. So only manyQueued show a full road.
+	manyQueued = 64
 	// A head or receipt of more than usualBytes has only half of its sender's room. So a liar
 	// cannot push out the others that an honest peer carries.
 	usualBytes = 8 << 10
@@ -54,7 +56,9 @@ type sender struct {
 	advance, mostAdvance int
 	need                 uint32
 	isSource             bool
-	agenda               *agenda
+	// queued is by how many a source's heads that had to queue have lately outnumbered the others.
+	queued int
+	agenda *agenda
 	// pacedAt is the beat that left is about, and listed is set while it is on the agenda.
 	pacedAt int
 	listed  bool
@@ -91,8 +95,16 @@ func (s *sender) noteLeaving(cameAt int) {
 	s.catchUp()
 	s.left++
 	s.held.latest.list()
-	if s.advance = min(s.advance+1, s.mostAdvance); s.agenda.beats-cameAt > horizon && !s.isSource {
+	s.advance = min(s.advance+1, s.mostAdvance)
+	switch hasQueued := s.agenda.beats-cameAt > horizon; {
+	case !hasQueued:
+		s.queued = max(s.queued-1, 0)
+	case !s.isSource:
 		s.advance, s.agenda.queuedAt = 0, s.agenda.beats
+	case s.queued < manyQueued:
+		s.queued++
+	default:
+		s.agenda.queuedAt = s.agenda.beats
 	}
 }
 

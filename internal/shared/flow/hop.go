@@ -38,10 +38,6 @@ type Options[Head any] struct {
 	Fits func(peer string, way Way, bytes int) bool
 	// Route draws a head's next hop, after so many draws in vain. It must not look at credit.
 	Route func(h Head, draws int) string
-	// Next, if set, takes the heads for which Route names Self. They stay in their senders' credit and turns.
-	Self       string
-	Next       *Hop[Head]
-	IsOnlyNext func() bool
 	// SameLog, if set, lets logs take turns among one sender's heads.
 	SameLog func(a, b Head) bool
 	// Order sorts the heads of a frame, so that their order tells nothing of when or whence they came.
@@ -271,14 +267,6 @@ func (h *Hop[Head]) draw() {
 		to := h.options.Route(job.Head, job.draws)
 		if to == Nowhere {
 			job.Answer(nil)
-			return true
-		}
-		if next := h.options.Next; next != nil && to == h.options.Self {
-			// It waits a beat, as at any other node, unless there is no other.
-			if job.draws, job.drawnAt = 1, h.now; h.options.IsOnlyNext() {
-				job.drawnAt--
-			}
-			next.Forward(job)
 			return true
 		}
 		l := h.linkTo[to]

@@ -3,8 +3,6 @@ package flow
 // Job is a head that a hop holds. Forward it or Answer it, exactly once.
 type Job[Head any] struct {
 	Head Head
-	// Rounds, if set before Forward, is how many of its sender's turns the head takes.
-	Rounds int
 
 	wayBack
 	bytes, cameAt, draws, drawnAt int

@@ -38,7 +38,7 @@ func (l *link[Head]) join(job *Job[Head], sameLog func(a, b Head) bool) {
 	if job.round > 0 {
 		job.round += l.round
 	} else {
-		job.round = max(l.round-min(l.round, wholeRound), l.latest[job.From()]) + job.stride*uint64(max(job.Rounds, 1))
+		job.round = max(l.round-min(l.round, wholeRound), l.latest[job.From()]) + job.stride
 	}
 	l.unsorted = l.unsorted || len(l.line) > 0 && job.round < l.line[len(l.line)-1].round
 	l.line, l.latest[job.From()] = append(l.line, job), max(l.latest[job.From()], job.round)

@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// Each receipt pays for this much of a repeated offer that proves useless. Liars on two hops drop about a tenth.
+	// Each receipt pays for this much of a repeated offer that proves useless. Liars drop about a twentieth.
 	repeatsPerReceipt = 0.25
 	// freeOffers is how many of a head's offers may follow a known loss at once. A head that every road refuses must not circle.
 	freeOffers = 3
@@ -41,7 +41,7 @@ type Source[Head any] struct {
 	Wanted func(Head) bool
 	// Group, if set, names a head's log. Groups take turns with the heads that roads keep refusing.
 	Group func(Head) any
-	// Clear is set while the heads that the relay carries do not queue.
+	// Clear is set while heads do not queue at the relay.
 	Clear bool
 
 	options     SourceOptions

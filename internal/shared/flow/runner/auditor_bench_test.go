@@ -21,7 +21,7 @@ func BenchmarkKnownHeads(b *testing.B) {
 	relays := 16 * runtime.GOMAXPROCS(0)
 	envs, bridge := onLoopback(b, relays), &mirror.Bridge{Proof: make(head.Proof, 24)}
 	untilTheEnd(b, New(envs["auditor-0"], Options{
-		Memory: 4 << 30, Route: func(Stage, head.Head, int) string { return "auditor-0" }, Advance: 1 << 16,
+		Memory: 4 << 30, Route: func(Stage, head.Head, Try) string { return "auditor-0" }, Advance: 1 << 16,
 		Allow: func(Stage, string) bool { return true }, Conflicts: func(head.Head) bool { return false },
 		Judge: func(job *Job) { job.Finish(receipt.Finding{Bridge: bridge}) },
 	}).Run)

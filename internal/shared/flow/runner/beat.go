@@ -29,14 +29,14 @@ type post struct {
 func (r *Runner) awaitBeat(ctx context.Context) bool {
 	next := time.Now().Add(untilBeat())
 	for clock.SleepOrWake(ctx, time.Until(next), r.hurried) && time.Until(next) > linger && clock.Sleep(ctx, linger) {
-		r.sign(false)
-		r.send(r.betweenBeats())
+		r.send(r.betweenBeats(r.sign(false)))
 	}
 	return (time.Until(next) <= 0 || clock.Sleep(ctx, time.Until(next))) && ctx.Err() == nil
 }
 
 // betweenBeats sends no relay's heads, since the time of such a frame must not say when or whence they came.
-func (r *Runner) betweenBeats() post {
+// A busy carrier keeps ordinary results for the beat, so those of many homes share a frame.
+func (r *Runner) betweenBeats(hasSigned bool) post {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	p := post{frames: map[*link]*Frame{}}
@@ -47,7 +47,7 @@ func (r *Runner) betweenBeats() post {
 				up, _ = r.hops[road][stage].Send()
 			}
 			var down []flow.Replies
-			if road == urgent || !r.traffic.steady {
+			if road == urgent || hasSigned || !r.traffic.isSteady() {
 				down, _ = r.hops[road][stage].Reply()
 			}
 			r.address(&p, road, stage, up, down)
@@ -78,14 +78,13 @@ func (r *Runner) beatHops(offers [roads][]*Offer) post {
 	defer r.mu.Unlock()
 	p := post{frames: map[*link]*Frame{}}
 	for road, s := range r.sources {
-		s.flow.Clear = !r.hops[road][Carrier].HasQueues()
+		s.flow.Clear = !r.hops[road][own].HasQueues() && !r.hops[road][Carrier].HasQueues()
 		first := r.hops[road][own]
 		must.Do(first.Offered(r.env.Self, offers[road]))
 		for job := first.Take(); job != nil; job = first.Take() {
 			first.Forward(job)
 		}
 	}
-	r.traffic.beat()
 	for _, l := range r.active {
 		l.beginBeat()
 	}

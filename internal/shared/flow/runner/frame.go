@@ -21,7 +21,6 @@ type Frame struct {
 // Parts are named for the stage at the link's upper end.
 type Parts struct {
 	Carrier Part `cbor:",omitzero"`
-	Exit    Part `cbor:",omitzero"`
 	Entry   Part `cbor:",omitzero"`
 	Home    Part `cbor:",omitzero"`
 }
@@ -36,7 +35,7 @@ type Part struct {
 
 func (f *Frame) part(road int, stage Stage) *Part {
 	p := [roads]*Parts{urgent: &f.Urgent, ordinary: &f.Ordinary}[road]
-	return [stages]*Part{Carrier: &p.Carrier, Exit: &p.Exit, Entry: &p.Entry, Home: &p.Home}[stage]
+	return [stages]*Part{Carrier: &p.Carrier, Entry: &p.Entry, Home: &p.Home}[stage]
 }
 
 // Each visits all parts.
@@ -52,12 +51,16 @@ type Offer struct {
 	Nonce Nonce  `cbor:"n"`
 	// Detours counts the relays that have stood in for an auditor.
 	Detours uint8 `cbor:"d,omitzero"`
+	// IsRepeat is set on all of a head's offers but the first.
+	IsRepeat bool `cbor:"r,omitzero"`
 	// verified is set once this node has checked Head.
 	verified head.Head
 	// came is when it reached this node.
 	came time.Time
-	// lastCarrier is shared by the offers of one of this node's own heads.
-	lastCarrier *string
+	// cameAlone is set if it had its part of a frame to itself. Its result then would gain nothing by waiting for a wave.
+	cameAlone bool
+	// flight is set if the head is this node's own.
+	flight *flight
 }
 
 // Nonce is new for each offer, so an earlier receipt is of no use, and no two offers are linked.

@@ -15,6 +15,7 @@ import (
 const (
 	redialPause = time.Second
 	failureLife = 5 * time.Second
+	idleLife    = time.Hour
 	// partBytes is each hop's room in a frame, so that none crowds out another.
 	partBytes = peer.MaxMessage / 4
 	// A link's first frame of heads ends once it has firstFrame bytes. The room doubles while full frames
@@ -27,6 +28,7 @@ const (
 var (
 	errStopped    = errors.New("the node is stopping")
 	errNotAllowed = errors.New("this node takes no heads from the caller")
+	errIdle       = errors.New("the link is idle")
 	errOutdated   = errors.New("the link has changed")
 )
 
@@ -46,8 +48,8 @@ type link struct {
 	room, unsent int
 	// hadFrame is set once this beat's frame has gone. Only the goroutine that beats uses it.
 	hadFrame bool
-	// grantedSince is when the peer first gave credit.
-	grantedSince time.Time
+	// grantedSince is when the peer first gave credit, and wantedAt when it was last drawn.
+	grantedSince, wantedAt time.Time
 	// probed is set while the peer is owed a frame.
 	probed bool
 	// owed is set while the peer owes results or credit, and unheard counts the beats of its silence.
@@ -165,22 +167,43 @@ func (r *Runner) attach(l *link, s *peer.Stream) peer.Receive {
 // Reaches connects to a peer, and reports whether a head should wait for it: for a first connection,
 // so that a quick peer gains nothing, but not for a peer that has lately failed. Only Route may call it.
 func (r *Runner) Reaches(name string) bool {
-	if since := time.Since(r.failedAt[name]); r.links[flow.Up][name] == nil && since >= redialPause {
-		if r.dial(&link{name: name, way: flow.Up, room: firstFrame}); since >= failureLife {
+	l := r.links[flow.Up][name]
+	if l == nil {
+		since := time.Since(r.failedAt[name])
+		if since < redialPause {
+			return false
+		}
+		if since >= failureLife {
 			delete(r.failedAt, name)
 		}
+		l = &link{name: name, way: flow.Up, room: firstFrame}
+		r.dial(l)
 	}
+	l.wantedAt = time.Now()
 	_, failed := r.failedAt[name]
-	return !failed && !r.links[flow.Up][name].isMute()
+	return !failed && !l.isMute()
 }
 
-// IsSteady is Reaches, but false until the peer has answered for so long that others have been tried again too.
+// IsOpen is Reaches, but false until the peer has given credit.
+func (r *Runner) IsOpen(name string) bool {
+	return r.Reaches(name) && !r.links[flow.Up][name].grantedSince.IsZero()
+}
+
+// IsSteady is IsOpen, but false until the peer has answered for so long that others have been tried again too.
 func (r *Runner) IsSteady(name string) bool {
-	if !r.Reaches(name) {
-		return false
+	return r.IsOpen(name) && time.Since(r.links[flow.Up][name].grantedSince) >= 2*redialPause
+}
+
+// CloseIdle ends the streams that no head has long drawn, such as those to relays that have left the pool.
+func (r *Runner) CloseIdle() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, l := range r.links[flow.Up] {
+		if l.stream != nil && time.Since(l.wantedAt) > idleLife {
+			r.close(l, errIdle)
+			r.stirred.Raise()
+		}
 	}
-	since := r.links[flow.Up][name].grantedSince
-	return !since.IsZero() && time.Since(since) >= 2*redialPause
 }
 
 // Probe sends a peer a frame with no head. Answers then says what came of it.

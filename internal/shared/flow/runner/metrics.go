@@ -11,13 +11,13 @@ import (
 
 type metrics struct{ frames, offers, firstOffers, replays prometheus.Counter }
 
-var stays = [stages]*timing.Phase{own: timing.Source, Carrier: timing.Carrier, Exit: timing.Exit, Entry: timing.Entry, Home: timing.Home}
+var stays = [stages]*timing.Phase{own: timing.Source, Carrier: timing.Carrier, Entry: timing.Entry, Home: timing.Home}
 
 // stamp is for offers that have just come.
 func stamp(offers []*Offer) {
 	now := time.Now()
 	for _, o := range offers {
-		o.came = now
+		o.came, o.cameAlone = now, len(offers) == 1
 	}
 }
 

@@ -13,12 +13,11 @@ import (
 
 // A head that this relay has in a page is a replay, or comes from a relay that lacks the page and needs a receipt.
 // Nothing tells the two apart. But an honest relay spreads its heads evenly over the links, so each link has a share of them.
-// A carrier's link to an exit has none: it mixes many relays' heads, and liars would use up the share of the honest ones.
 
 const (
 	// pagedRate is how many such heads a relay can have carried in a second: more than the busiest sends up with no page at all.
 	pagedRate = 4096
-	// A share lasts for pagedSeconds at once, and for leastPaged heads.
+	// The shares at a round's carriers last for pagedSeconds at once, and each for leastPaged heads.
 	pagedSeconds, leastPaged = 2, 32
 	// lookUpRest follows each lookUpsAtOnce of a sender's heads, which bounds its part of a core.
 	lookUpsAtOnce, lookUpRest = 32, 4 * time.Millisecond
@@ -49,19 +48,20 @@ type suspect struct {
 // setAside takes a head that the almanac may have, if it is beyond its sender's share.
 // The look-up has a goroutine of its own, so no other sender's head waits for it.
 func (r *Runner) setAside(ctx context.Context, s suspect) bool {
-	if r.options.Almanac == nil || s.stage == Exit || s.job.From() == r.env.Self || !r.options.Almanac.MayHave(s.job.Head.Head) {
+	if r.options.Almanac == nil || s.job.From() == r.env.Self || !r.options.Almanac.MayHave(s.job.Head.Head) {
 		return false
 	}
 	relays := len(r.env.Directory.Get().Relays())
 	links := relays
 	if s.stage == Carrier {
-		links = Columns(relays, MaxColumns)
+		links = min(relays, PoolSize)
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	share := r.pagedShares[s.job.From()]
 	if share == nil {
-		share = &pagedShare{left: rate.NewLimiter(pagedRate, max(pagedSeconds*pagedRate, leastPaged*relays))}
+		burst := pagedSeconds * pagedRate * min(relays, PoolSize) / min(relays, RoundCarriers)
+		share = &pagedShare{left: rate.NewLimiter(pagedRate, max(burst, leastPaged*relays))}
 		r.pagedShares[s.job.From()] = share
 	}
 	if share.left.AllowN(time.Now(), links) {

@@ -21,11 +21,10 @@ import (
 // Stage is a step of the road.
 type Stage int
 
-// The stages, in a head's order. The first three are at relays.
+// The stages, in a head's order. The first two are at relays. An entry that is a head's home is also its last stage.
 const (
 	own Stage = iota
 	Carrier
-	Exit
 	Entry
 	Home
 	stages
@@ -37,17 +36,22 @@ const (
 	roads
 )
 
-// Beat is a third of the mix's usual step, so a head passes its three relays in one step.
+// Beat is a third of the mix's usual step, so a head passes its two relays within one step.
 const Beat = time.Second / beatsPerSecond
 
-// MaxColumns bounds a relay's carriers, and so its connections. An exit knows the row that a
-// head came from, so wider rows hide more.
-const MaxColumns = 128
+const (
+	// PoolSize bounds the relays that carry heads at one time. A larger pool spreads the work and evens out its share of liars, but takes more connections.
+	PoolSize = 100
+	// RoundCarriers of them carry a round's heads. Fewer would save frames, and each take longer to verify its part.
+	RoundCarriers = 16
+)
 
-// Columns is the length of a row, if so many relays stand in rows of at most maxColumns.
-func Columns(relays, maxColumns int) int {
-	rows := (relays + maxColumns - 1) / maxColumns
-	return (relays + rows - 1) / rows
+// Try says how often a head has been tried before.
+type Try struct {
+	// Draws counts this offer's draws in vain at this node.
+	Draws int
+	// Offers counts the head's earlier offers. Other nodes than its own relay know only whether there was one.
+	Offers int
 }
 
 const (
@@ -69,10 +73,10 @@ type Options struct {
 
 	// Allow says whether a peer may offer heads at a stage. It is asked again when the directory changes.
 	Allow func(at Stage, from string) bool
-	// Route draws the node for a head's next stage, after so many draws in vain. It may name this node,
-	// or none. A relay that is offered a head at Entry passes it on as an exit does.
-	Route func(to Stage, h head.Head, draws int) string
-	// Ended, if set, is told of each offer that a next hop has ended.
+	// Route draws the node for a head's next stage. It may name this node, or none.
+	// A relay that is offered a head at Entry passes it on as a carrier does.
+	Route func(to Stage, h head.Head, try Try) string
+	// Ended, if set, is told of each offer that a next hop or this home has ended.
 	Ended func(by string, receipted bool)
 	// Conflicts says whether a head goes on by the urgent road. A peer's opinion lasts one hop.
 	Conflicts func(head.Head) bool
@@ -135,14 +139,17 @@ func New(env host.Env, options Options) *Runner {
 	// Half of a road's memory is for the node's own heads, and half is divided among its peers.
 	// Each half serves two: the source and the first hop, or the two stages of a role.
 	half, relays, auditors := options.Memory/roads/2, len(env.Directory.Get().Relays()), len(env.Directory.Get().Auditors())
-	senders := [stages]int{Carrier: relays, Exit: 1 + relays/MaxColumns, Entry: min(relays, 2*relays/max(auditors, 1)+1), Home: max(auditors, 1)}
+	senders := [stages]int{Carrier: relays, Entry: min(relays, RoundCarriers), Home: max(auditors, 1)}
 	advance := max(cmp.Or(options.Advance, measureAdvance(env)), 0)
 	for road := range roads {
 		// The receipts for all of a source's heads may come in one wave, and stay for a beat.
 		r.hops[road][own] = r.newHop(road, own, [roads]int{urgent: half / 2, ordinary: 3 * half}[road], 2*advance)
-		for stage := Home; stage > own; stage-- {
-			among := [roads]int{urgent: busySenders, ordinary: min(senders[stage], busySenders)}[road]
-			r.hops[road][stage] = r.newHop(road, stage, half/2/senders[stage], advance/among)
+		for stage := Carrier; stage < stages; stage++ {
+			each := advance / [roads]int{urgent: busySenders, ordinary: min(senders[stage], busySenders)}[road]
+			if stage == Carrier && road == ordinary { // A round's carriers take the whole pool's part.
+				each = each * min(relays, PoolSize) / min(relays, RoundCarriers)
+			}
+			r.hops[road][stage] = r.newHop(road, stage, half/2/senders[stage], each)
 		}
 		if options.Backlog != nil {
 			r.sources = append(r.sources, r.newSource(road, [roads]int{urgent: half / 2, ordinary: half * 3 / 2}[road]))
@@ -156,12 +163,7 @@ func New(env host.Env, options Options) *Runner {
 
 func (r *Runner) newHop(road int, stage Stage, bytesEach, advance int) *flow.Hop[*Offer] {
 	bytesEach = max(bytesEach, leastBytes)
-	var exit *flow.Hop[*Offer]
-	if stage == Carrier {
-		exit = r.hops[road][Exit]
-	}
 	return flow.NewHop(flow.Options[*Offer]{
-		Self: r.env.Self, Next: exit, IsOnlyNext: func() bool { return len(r.env.Directory.Get().Relays()) <= MaxColumns },
 		Share: bytesEach / bytesPerHead, Bytes: bytesEach, Unsent: max(r.options.Memory/roads/4, leastBytes), Advance: advance, First: stage == own,
 		Size:    func(o *Offer) int { return len(o.Head) },
 		SameLog: func(a, b *Offer) bool { return a.verified.LogID() == b.verified.LogID() },
@@ -179,18 +181,23 @@ func (r *Runner) newHop(road int, stage Stage, bytesEach, advance int) *flow.Hop
 	})
 }
 
-// draw tries to give each offer of a head another carrier than the last.
 func (r *Runner) draw(stage Stage, o *Offer, draws int) (to string) {
+	try := Try{Draws: draws}
+	if o.IsRepeat {
+		try.Offers = 1
+	}
+	if stage != Carrier {
+		return r.options.Route(stage, o.verified, try)
+	}
+	// Each offer of a head should have another carrier than the last.
 	const tries = 8
+	try.Offers = o.flight.offers - 1
 	for range tries {
-		if to = r.options.Route(stage, o.verified, draws); stage != Carrier {
-			return to
-		}
-		if to != *o.lastCarrier {
+		if to = r.options.Route(stage, o.verified, try); to != o.flight.lastCarrier {
 			break
 		}
 	}
-	*o.lastCarrier = to
+	o.flight.lastCarrier = to
 	return to
 }
 
@@ -241,7 +248,7 @@ func (r *Runner) locked(change func()) {
 }
 
 func (r *Runner) stir() {
-	if r.stirred.Raise(); !r.traffic.steady {
+	if r.stirred.Raise(); !r.traffic.isSteady() {
 		r.hurried.Raise()
 	}
 }

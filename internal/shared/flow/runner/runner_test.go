@@ -166,8 +166,12 @@ func TestAReplayedReceiptEndsNoOffer(t *testing.T) {
 		if time.Sleep(20 * time.Second); again.Load() != 1 || s.judged.Load() < 5 {
 			t.Fatalf("%d heads are pending after %d offers", again.Load(), s.judged.Load())
 		}
+		// The very next offer must end it. By now those are 8 s apart.
 		s.judgeIn(0)
-		mustEnd(t, again, 5*time.Second)
+		for offers, began := s.judged.Load(), time.Now(); s.judged.Load() == offers && time.Since(began) < 8*time.Second; {
+			time.Sleep(Beat)
+		}
+		mustEnd(t, again, time.Second)
 	})
 }
 
@@ -203,7 +207,7 @@ func (s simulation) send(t *testing.T, message []byte) *peer.Stream {
 func offering(heads ...[]byte) []byte {
 	var f Frame
 	for _, h := range heads {
-		f.Ordinary.Exit.Offers = append(f.Ordinary.Exit.Offers, &Offer{Head: h})
+		f.Ordinary.Carrier.Offers = append(f.Ordinary.Carrier.Offers, &Offer{Head: h})
 	}
 	return peer.Encode(f)
 }
@@ -217,7 +221,7 @@ var messages = map[string]struct {
 	"a forgery":         {message: offering(log.SignAlmost(head.Tree{N: 1})), ends: true, forged: true},
 	"past its credit":   {message: offering(usual.Bytes(), usual.Bytes()), ends: true},
 	"at a barred stage": {message: peer.Encode(Frame{Urgent: Parts{Home: Part{Offers: []*Offer{{Head: fork.Bytes()}}}}}), ends: true},
-	"a null offer":      {message: peer.Encode(Frame{Urgent: Parts{Exit: Part{Offers: []*Offer{nil}}}}), ends: true},
+	"a null offer":      {message: peer.Encode(Frame{Urgent: Parts{Carrier: Part{Offers: []*Offer{nil}}}}), ends: true},
 	"no frame":          {message: []byte("hello"), ends: true},
 }
 

@@ -15,9 +15,9 @@ const (
 	// interimAfter is how long a head is at its home before that signs that it has it. This frees
 	// nothing. It lets the head's relay tell a slow log from a relay that dropped the head.
 	interimAfter = 2 * Beat
-	// A busy home signs in the last beat of each step, so a round's results go back as one wave.
+	// A home signs in the last beat of each step, so a round's results go back as one wave.
 	beatsPerWave = 3
-	// There, a receipt that follows an interim result waits up to lateAfter for a wave that goes anyway.
+	// A receipt that follows an interim result waits up to lateAfter for a wave that goes anyway.
 	lateAfter = 5 * Beat
 )
 
@@ -28,7 +28,8 @@ type Job struct {
 	runner  *Runner
 	job     *flow.Job[*Offer]
 	subject head.ID
-	urgent  bool
+	// prompt is set if its results wait for no wave.
+	prompt bool
 	// since is when it came or, once it has had an interim result, when it was finished.
 	since              time.Time
 	finding            *receipt.Finding
@@ -45,7 +46,8 @@ func (j *Job) Finish(f receipt.Finding) {
 		if j.job.Release(); j.reassured {
 			j.since, j.runner.judging = time.Now(), append(j.runner.judging, j)
 		}
-		if j.finding, j.urgent = &f, j.urgent || f.Evidence != nil; j.urgent {
+		j.runner.endedHere(true)
+		if j.finding, j.prompt = &f, j.prompt || f.Evidence != nil; j.prompt {
 			j.runner.hurried.Raise()
 		}
 	})
@@ -56,7 +58,14 @@ func (j *Job) Drop() {
 	j.runner.locked(func() {
 		j.dropped = true
 		j.job.Answer(nil)
+		j.runner.endedHere(false)
 	})
+}
+
+func (r *Runner) endedHere(receipted bool) {
+	if r.options.Ended != nil {
+		r.options.Ended(r.env.Self, receipted)
+	}
 }
 
 // interimOf is what an interim result names in place of a subject, so that it never passes for a receipt.
@@ -64,11 +73,11 @@ func interimOf(subject head.ID) head.ID {
 	return sha256.Sum256(slices.Concat([]byte("treepollen interim 1\n"), subject[:]))
 }
 
-// sign gives all results that are due one signature.
-func (r *Runner) sign(isWave bool) {
+// sign gives all results that are due one signature, and reports whether there were any.
+func (r *Runner) sign(isWave bool) bool {
 	jobs, findings := r.due(isWave)
 	if len(jobs) == 0 {
-		return
+		return false
 	}
 	batch, encoded := receipt.NewBatch(len(jobs)), make([][]byte, len(jobs))
 	r.onAllCores(len(jobs), fewReceipts, func(i int) { batch.Set(i, findings[i]) })
@@ -84,17 +93,18 @@ func (r *Runner) sign(isWave bool) {
 			j.job.Reassure(encoded[i])
 		}
 	}
+	return true
 }
 
 func (r *Runner) due(isWave bool) (jobs []*Job, findings []receipt.Finding) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	now, calm := time.Now(), !r.traffic.steady
+	now := time.Now()
 	isWave = isWave && slices.ContainsFunc(r.judging, func(j *Job) bool {
 		return now.Sub(j.since) >= lateAfter || !j.reassured && now.Sub(j.since) >= interimAfter
 	})
 	r.judging = slices.DeleteFunc(r.judging, func(j *Job) bool {
-		prompt, old := calm || j.urgent, now.Sub(j.since) >= interimAfter
+		prompt, old := j.prompt, now.Sub(j.since) >= interimAfter
 		switch {
 		case j.dropped:
 		case j.finding != nil && (prompt || isWave && (old || j.reassured)):

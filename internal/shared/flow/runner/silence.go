@@ -11,7 +11,7 @@ import (
 const pingAfter, muteAfter = beatsPerSecond, 2 * beatsPerSecond
 
 // isMute is true until the peer is heard again, or its stream ends.
-func (l *link) isMute() bool { return l != nil && l.unheard >= muteAfter && l.stream.Unheard() }
+func (l *link) isMute() bool { return l.unheard >= muteAfter && l.stream.Unheard() }
 
 // listen has heads pass a next hop that is cut off, long before its stream ends. Its late receipts still count.
 func (r *Runner) listen(l *link) (owed bool) {

@@ -44,6 +44,7 @@ func (p Pending) bytes() int { return len(p.Head.Bytes()) + flightBytes }
 type flight struct {
 	head        head.Head
 	copies      []Pending
+	offers      int
 	lastCarrier string
 }
 
@@ -121,7 +122,8 @@ func (s *source) beat() (offers []*Offer) {
 	}
 	s.leaving, s.began = map[head.ID]*flight{}, time.Now()
 	for _, f := range s.flow.Beat(s.next) {
-		offers = append(offers, &Offer{Head: f.head.Bytes(), Nonce: s.nonce(s.offered), verified: f.head, came: s.began, lastCarrier: &f.lastCarrier})
+		offers = append(offers, &Offer{Head: f.head.Bytes(), Nonce: s.nonce(s.offered), IsRepeat: f.offers > 0, verified: f.head, came: s.began, flight: f})
+		f.offers++
 		s.offered++
 	}
 	s.runner.metrics.offers.Add(float64(len(offers)))

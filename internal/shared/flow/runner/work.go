@@ -22,7 +22,6 @@ const fewReceipts = 64
 func (r *Runner) work(ctx context.Context) {
 	for await(ctx, r.arrived) {
 		var pacer clock.Pacer
-		referred := false
 		for job, road, stage := r.take(); job != nil && ctx.Err() == nil; job, road, stage = r.take() {
 			if r.options.Cores > 1 {
 				r.arrived.Raise() // There may be more, for another core.
@@ -31,10 +30,6 @@ func (r *Runner) work(ctx context.Context) {
 				r.serve(job, road, stage)
 			}
 			pacer.Pace()
-			referred = referred || stage == Entry && r.options.Judge != nil
-		}
-		if referred {
-			r.hurried.Raise()
 		}
 	}
 }
@@ -84,15 +79,11 @@ func (r *Runner) serve(job *flow.Job[*Offer], cameBy int, stage Stage) {
 		}
 		o.verified, o.Head = h, h.Bytes()
 	}
-	if stage == Home {
-		j := &Job{Head: o.verified, subject: o.Nonce.Subject(o.verified), runner: r, job: job, urgent: cameBy == urgent, since: time.Now()}
-		r.locked(func() { r.judging = append(r.judging, j) })
-		r.options.Judge(j)
-		return
-	}
-	road := ordinary
-	if r.options.Conflicts(o.verified) {
-		road = urgent
+	road := cameBy
+	if stage != Home {
+		if road = ordinary; r.options.Conflicts(o.verified) {
+			road = urgent
+		}
 	}
 	switch {
 	case stage != Entry:
@@ -100,13 +91,34 @@ func (r *Runner) serve(job *flow.Job[*Offer], cameBy int, stage Stage) {
 		r.locked(func() { job.Answer(nil) })
 		return
 	case r.options.Judge == nil:
-		stage, o.Detours = Exit, o.Detours+1
-		// It takes turns with carriers, each of which stands for a row of relays.
-		job.Rounds = min(len(r.env.Directory.Get().Relays()), MaxColumns)
+		stage, o.Detours = Carrier, o.Detours+1
 	case r.options.Arrived != nil:
 		r.options.Arrived(o.verified, road == urgent)
 	}
-	r.locked(func() { r.hops[road][stage].Forward(job) })
+	if j := r.place(job, road, stage, road == cameBy); j != nil {
+		r.options.Judge(j)
+	}
+}
+
+// place forwards a verified head, unless this is its home. One that came by the wrong road first takes its turn on the right one.
+func (r *Runner) place(job *flow.Job[*Offer], road int, stage Stage, isOnItsRoad bool) *Job {
+	o := job.Head
+	var subject head.ID
+	if stage >= Entry {
+		subject = o.Nonce.Subject(o.verified)
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.stir()
+	if isHome := stage == Home || stage == Entry && isOnItsRoad && r.draw(Home, o, 0) == r.env.Self; isHome {
+		j := &Job{Head: o.verified, subject: subject, runner: r, job: job, prompt: road == urgent || o.cameAlone || !r.traffic.isSteady(), since: time.Now()}
+		r.judging = append(r.judging, j)
+		return j
+	}
+	if r.hops[road][stage].Forward(job); stage == Entry {
+		r.hurried.Raise() // A referral need not wait for a beat.
+	}
+	return nil
 }
 
 func (r *Runner) refuse(job *flow.Job[*Offer], err error) {

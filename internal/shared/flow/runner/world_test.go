@@ -86,7 +86,7 @@ func (w *world) newRunner(env host.Env) *Runner {
 	return w.runners[env.Self]
 }
 
-func (w *world) route(to Stage, _ head.Head, _ int) string {
+func (w *world) route(to Stage, _ head.Head, _ Try) string {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if to < Entry {
