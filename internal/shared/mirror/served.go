@@ -9,8 +9,12 @@ import (
 	"keelstone.example/treepollen/internal/shared/source"
 )
 
-// keptAnswers outlasts the wait for another auditor's hashes.
-const keptAnswers = 4 * spreadPolls
+const (
+	// keptAnswers outlasts the wait for another auditor's hashes.
+	keptAnswers = 4 * spreadPolls
+	// FallsShortOf asks a log at most extraPollRate times a second.
+	extraPollRate, extraPollBurst = 1, 4
+)
 
 // served is what the log has shown to this auditor's own polls. The tip may be ahead of it.
 type served struct {
@@ -73,6 +77,17 @@ func (m *Mirror) IsAnswered() bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return len(m.served.answers) > 0 && time.Since(m.served.last) < m.Patience()
+}
+
+// FallsShortOf asks the log for its head at once, and reports whether that is smaller than size.
+// It reports false without asking if the log fails, limits its rate, or has been asked too often.
+func (m *Mirror) FallsShortOf(ctx context.Context, size int64) bool {
+	log, err := m.askable()
+	if err != nil || !m.IsAnswered() || m.source(log).IsLimited() || !m.extraPolls.Allow() {
+		return false
+	}
+	latest, err := m.AskLatest(ctx)
+	return err == nil && latest.Size() < size
 }
 
 // StandsStill reports whether the log answers polls, and has shown no growth to those of several intervals.
