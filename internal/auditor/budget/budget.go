@@ -64,11 +64,17 @@ func (b *Budget) Count(h head.Head, d Dating, show bool) (excess []feed.Key) {
 
 // CountSigned is Count by the signed time alone, so its excess proves itself to anyone.
 func (b *Budget) CountSigned(h head.Head, show bool) (excess []feed.Key) {
-	signed, ok := h.Timestamp()
-	if !ok || !isRecent(signed, clock.Now()) {
+	if !IsSignedLately(h) {
 		return nil
 	}
+	signed, _ := h.Timestamp()
 	return b.count(windowName{h.LogID(), true}, h, signed, show)
+}
+
+// IsSignedLately reports whether h has a signed time in the last hour.
+func IsSignedLately(h head.Head) bool {
+	signed, ok := h.Timestamp()
+	return ok && isRecent(signed, clock.Now())
 }
 
 func (b *Budget) count(name windowName, h head.Head, at time.Time, show bool) (excess []feed.Key) {

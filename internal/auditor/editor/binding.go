@@ -47,7 +47,7 @@ type loose struct {
 
 // bindDrafts publishes the new pages that enough relays have taken.
 func (s sitting) bindDrafts(ctx context.Context, sweeps bool) {
-	if s.judge.OverBudget(s.id) || s.judge.Mirrors.IsOffPledge(s.id) || s.log.HeadsPerHour > maxHeadsPerHour {
+	if s.judge.OverBudget(s.id) || s.judge.Mirrors.IsOffPledge(s.id) || s.log.HeadsPerHour > almanac.MaxHeadsPerHour {
 		s.drafts.clear()
 		return
 	}

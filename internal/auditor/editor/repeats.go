@@ -31,8 +31,6 @@ const (
 	// maxSuggested bounds the bytes of checkpoints in one pause.
 	maxSuggested = 1 << 20
 	seenSlots    = 1 << 18
-	// A log that may sign more than maxHeadsPerHour gives each client a head of its own.
-	maxHeadsPerHour = 36_000
 	// Of a log's heads that came only once, one may enter in each loneEvery, and loneBurst at a time.
 	loneEvery, loneBurst = 30 * time.Second, 32
 )
@@ -49,7 +47,7 @@ type repeats struct {
 }
 
 func isBindable(h head.Head) bool {
-	return h.Size() > 0 && len(h.Bytes()) <= almanac.MaxCheckpoint && h.Log().HeadsPerHour <= maxHeadsPerHour
+	return h.Size() > 0 && len(h.Bytes()) <= almanac.MaxCheckpoint && h.Log().HeadsPerHour <= almanac.MaxHeadsPerHour
 }
 
 // Receipted notes that an offer of h has got its receipt, with a proof.

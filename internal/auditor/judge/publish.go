@@ -7,15 +7,20 @@ import (
 
 	"keelstone.example/treepollen/evidence"
 	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/auditor/budget"
 	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/machine/peer"
+	"keelstone.example/treepollen/internal/shared/almanac"
 	"keelstone.example/treepollen/internal/shared/entry"
 	"keelstone.example/treepollen/internal/shared/feed"
 	"keelstone.example/treepollen/internal/shared/home"
 	"keelstone.example/treepollen/internal/shared/ledger"
 	"keelstone.example/treepollen/internal/shared/mirror"
 )
+
+// alwaysPublic of a log's current heads in an hour go to every node. So the default budget is counted over any sixty minutes.
+const alwaysPublic = head.DefaultHeadsPerHour
 
 // Take implements ledger.Judge.
 func (j *Judge) Take(news ledger.News) {
@@ -147,12 +152,13 @@ func now(h head.Head) ledger.Public { return ledger.Public{Head: h, Time: clock.
 
 // Publish makes heads public as far as they need to be. One that is not shown to be on the
 // branch goes to every auditor. One that is current goes to every relay too, within its log's
-// budget. The rest stay with their homes.
+// budget, unless they have no use for it. The rest stay with their homes.
 func (j *Judge) Publish(heads ...head.Head) {
 	var main, unresolved []ledger.Public
 	uncounted := map[head.LogID]int{}
 	for _, h := range heads {
 		switch verdict := j.Check(h.LogID(), h.Tree()); {
+		case verdict == ledger.Consistent && j.isNeedless(h, main):
 		case verdict != ledger.Conflicting && j.isForRelays(h, verdict, uncounted[h.LogID()]):
 			if record, _ := j.Feed.Get(entry.HeadKey(h)); record.Marks&atRelays == 0 || j.IsOutdated(h) {
 				main, uncounted[h.LogID()] = append(main, j.bridged(h)), uncounted[h.LogID()]+1
@@ -163,6 +169,33 @@ func (j *Judge) Publish(heads ...head.Head) {
 	}
 	j.publish(feed.Main, main...)
 	j.publish(feed.Unresolved, unresolved...)
+}
+
+// isNeedless reports whether a proven head can stay at its homes, though it may be current. Its counters then count it by the
+// clock's hours. Others need one head of a tree, and else only those that clients share. ahead has the heads before it in its batch.
+func (j *Judge) isNeedless(h head.Head, ahead []ledger.Public) bool {
+	public := j.budget.LastHour(h.LogID())
+	if !IsAsked(h.Log()) || public <= alwaysPublic {
+		return false
+	}
+	if public > almanac.MaxHeadsPerHour && h.Log().HeadsPerHour > almanac.MaxHeadsPerHour {
+		return true
+	}
+	if _, cameBefore := j.Homes.Get(entry.HeadKey(h)); cameBefore {
+		return false
+	}
+	if h.Log().HeadsPerHour > almanac.MaxHeadsPerHour {
+		return true
+	}
+	if !budget.IsSignedLately(h) { // Only polls date it, and those are too coarse to count by.
+		return false
+	}
+	hasTwin := slices.ContainsFunc(ahead, func(p ledger.Public) bool { return p.Head.LogID() == h.LogID() && p.Head.Tree() == h.Tree() })
+	j.scanTree(h, atRelays, func(feed.Key) bool {
+		hasTwin = true
+		return false
+	})
+	return hasTwin
 }
 
 // bridged adds the proof that nodes need where they get no tiles, or keep none so old.

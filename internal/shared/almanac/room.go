@@ -20,3 +20,6 @@ func (r *Room) take(count int) []head.Hash {
 	r.used += count
 	return r.hashes[r.used-count : r.used-count : r.used]
 }
+
+// MaxHeadsPerHour bounds the budget of a log with an almanac. One that may sign more can give each client a head of its own.
+const MaxHeadsPerHour = 36_000
