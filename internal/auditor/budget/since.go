@@ -5,7 +5,9 @@ import (
 	"slices"
 
 	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/kv"
+	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/shared/entry"
 	"keelstone.example/treepollen/internal/shared/feed"
 )
@@ -15,15 +17,36 @@ const (
 	maxLatest = 1 << 16
 	// PageMarks bounds what Since gives at once.
 	PageMarks = 1 << 13
+	// So many marks that the reader has count as one of a page.
+	passedPerMark = 16
+	// levelSlack, in seconds, allows for a clock that is set back a little.
+	levelSlack = 60
 )
 
 // Cursor is how far another auditor has read this one's marks. The zero value is before all.
 type Cursor struct {
-	Life   uint64
-	Number int
-	// From is the next key on the disk, while that is being read.
-	From []byte
+	// Edition decides who counts what.
+	Edition uint64
+	Life    uint64
+	Number  int
+	// Level is when the reader last had all, in Unix seconds by this auditor's clock. It outlasts a restart of either.
+	Level int64
+	// From is the next key on the disk, while that is being read, and Began when the reading began.
+	From  []byte
+	Began int64
 }
+
+var cursorsKey = kv.Key(kv.SpaceBudget, []byte("cursors"))
+
+// Cursors says how far this disk has the marks of each other auditor.
+func (b *Budget) Cursors() map[string]Cursor {
+	stored, _ := b.disk.Get(cursorsKey)
+	cursors, _ := peer.Decode[map[string]Cursor](stored) // Without them all is read again.
+	return cursors
+}
+
+// PutCursors adds cursors to a batch, which must follow the marks that they have passed.
+func PutCursors(b *kv.Batch, cursors map[string]Cursor) { b.Set(cursorsKey, peer.Encode(cursors)) }
 
 // latest has the marks that were stored last in this run.
 type latest struct {
@@ -42,14 +65,20 @@ func (l *latest) add(m Mark) {
 // Since gives a page of the marks of the wanted periods that were stored after a cursor.
 func (b *Budget) Since(c Cursor, wanted func(head.LogID, Period) bool) (marks []Mark, next Cursor, more bool) {
 	b.mu.Lock()
-	l := b.latest
+	l, now := b.latest, clock.Now().Unix()
 	b.mu.Unlock()
 	end := l.dropped + len(l.marks)
+	if c.Level > now {
+		c.Level = 0
+	}
 	if c.Life != l.life || len(c.From) == 0 && (c.Number < l.dropped || c.Number > end) {
-		c = Cursor{Life: l.life, Number: end, From: kv.Key(kv.SpaceBudget)}
+		c.Life, c.Number, c.From, c.Began = l.life, end, kv.Key(kv.SpaceBudget), now
 	}
 	if len(c.From) > 0 {
-		marks, c.From = b.stored(c.From, wanted)
+		marks, c.From = b.stored(c.From, c.Level-levelSlack, wanted)
+		if c.From == nil {
+			c.Level = c.Began
+		}
 		return marks, c, c.From != nil
 	}
 	upTo := min(c.Number+PageMarks, end)
@@ -58,23 +87,34 @@ func (b *Budget) Since(c Cursor, wanted func(head.LogID, Period) bool) (marks []
 			marks = append(marks, m)
 		}
 	}
-	c.Number = upTo
+	if c.Number = upTo; upTo == end {
+		c.Level = now
+	}
 	return marks, c, upTo < end
 }
 
-// stored reads a page from the disk. It jumps over each period that is not wanted.
-func (b *Budget) stored(from []byte, wanted func(head.LogID, Period) bool) (marks []Mark, next []byte) {
+// stored reads a page of those that were stored since a time. It jumps over each period that is not wanted.
+func (b *Budget) stored(from []byte, since int64, wanted func(head.LogID, Period) bool) (marks []Mark, next []byte) {
 	next = kv.Key(kv.SpaceBudget, from[1:])
-	for left := PageMarks; next != nil && left > 0; {
+	var lastWanted hourOfLog
+	for left := PageMarks * passedPerMark; next != nil && left > 0; {
 		from, next = next, nil
 		b.disk.Scan(from, kv.End(kv.Key(kv.SpaceBudget)), func(key, value []byte) bool {
 			m, isMark := markIn(key, value)
 			if !isMark {
 				return true
 			}
-			if left--; !wanted(entry.LogOf(m.Key), m.Period) {
-				next = kv.End(m.hour().prefix())
-			} else if marks = append(marks, m); left == 0 {
+			if m.hour() != lastWanted && !wanted(entry.LogOf(m.Key), m.Period) {
+				next, left = kv.End(m.hour().prefix()), left-passedPerMark
+				return false
+			}
+			lastWanted = m.hour()
+			if storedIn(value) >= since {
+				marks, left = append(marks, m), left-passedPerMark
+			} else {
+				left--
+			}
+			if left <= 0 {
 				next = slices.Concat(key, []byte{0})
 			}
 			return next == nil

@@ -35,8 +35,27 @@ type hourOfLog struct {
 
 func (m Mark) hour() hourOfLog { return hourOfLog{entry.LogOf(m.Key), m.Period} }
 
-// A mark's key is the log, the period and the head. Its value is when it came, and the head's form.
+// A mark's key is the log, the period and the head. Its value is when it came, the head's form, and when it was stored here.
 func (h hourOfLog) prefix() []byte { return kv.Key(kv.SpaceBudget, h.log[:], h.period.Name()) }
+
+// Put adds a mark to a batch.
+func (m Mark) Put(b *kv.Batch, stored int64) {
+	b.Set(m.key(), slices.Concat(kv.Uint(m.Came), kv.Uint(uint64(m.Form)), kv.Uint(stored)))
+}
+
+func (m Mark) key() []byte { return append(m.hour().prefix(), m.Key[:]...) }
+
+// storedIn takes the time at which it came for the marks of earlier releases.
+func storedIn(value []byte) int64 {
+	if len(value) >= 24 {
+		value = value[16:]
+	}
+	return int64(binary.BigEndian.Uint64(value))
+}
+
+func allowedIn(log *head.Log, p Period) int {
+	return log.HeadsPerHour * int(min(max(p.Span, 1), 1<<20))
+}
 
 // maxTallies bounds the counts in memory, since a log can date each head in another hour.
 const maxTallies = 1 << 16
@@ -86,19 +105,13 @@ func formIn(value []byte) head.Form {
 // Tally counts a mark, unless it was counted before. With show, it returns the heads of a period
 // that this takes further past its budget. The log must have its former keys too.
 func (b *Budget) Tally(log *head.Log, m Mark, show bool) (excess []feed.Key) {
-	hour := m.hour()
-	key, allowed := append(hour.prefix(), m.Key[:]...), log.HeadsPerHour*int(min(max(m.Period.Span, 1), 1<<20))
+	hour, allowed := m.hour(), allowedIn(log, m.Period)
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if _, counted := b.disk.Get(key); counted {
+	if _, counted := b.disk.Get(m.key()); counted {
 		return nil
 	}
-	if _, known := b.tallies[hour]; !known {
-		if len(b.tallies) >= maxTallies {
-			clear(b.tallies)
-		}
-		b.tallies[hour] = len(b.marked(log, m.Period, allowed+1))
-	}
+	b.loadTally(log, m.Period)
 	if m.Came != 0 && b.tallies[hour] > allowed { // It is not new, so it renews no report.
 		return nil
 	}
@@ -106,7 +119,7 @@ func (b *Budget) Tally(log *head.Log, m Mark, show bool) (excess []feed.Key) {
 		var batch kv.Batch
 		m.Came = cmp.Or(m.Came, clock.Now().Unix())
 		b.latest.add(m)
-		batch.Set(key, slices.Concat(kv.Uint(m.Came), kv.Uint(uint64(m.Form))))
+		m.Put(&batch, clock.Now().Unix())
 		b.disk.Write(&batch)
 	}
 	if b.tallies[hour] == allowed+1 { // Until here each mark has passed for a checkpoint.
@@ -122,17 +135,52 @@ func (b *Budget) Tally(log *head.Log, m Mark, show bool) (excess []feed.Key) {
 	return b.marked(log, m.Period, allowed+1)
 }
 
-// Forget drops the marks that came before a time, as the homes drop their heads.
-func (b *Budget) Forget(before time.Time) {
-	var batch kv.Batch
-	b.disk.Scan(kv.Key(kv.SpaceBudget), kv.End(kv.Key(kv.SpaceBudget)), func(key, value []byte) bool {
-		if m, isMark := markIn(key, value); isMark && m.Came < before.Unix() {
-			batch.Delete(append([]byte(nil), key...))
+// loadTally reads a period's marks if their count is not in memory. It needs b.mu.
+func (b *Budget) loadTally(log *head.Log, p Period) int {
+	hour := hourOfLog{log.ID(), p}
+	if _, known := b.tallies[hour]; !known {
+		if len(b.tallies) >= maxTallies {
+			clear(b.tallies)
 		}
-		return true
-	})
+		b.tallies[hour] = len(b.marked(log, p, allowedIn(log, p)+1))
+	}
+	return b.tallies[hour]
+}
+
+// IsOver reports whether this auditor has counted more heads in a period than its log may sign.
+func (b *Budget) IsOver(log *head.Log, p Period) bool {
+	allowed := allowedIn(log, p)
 	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.disk.Write(&batch)
-	clear(b.tallies)
+	atMost := b.loadTally(log, p)
+	b.mu.Unlock()
+	return atMost > allowed && len(b.marked(log, p, allowed+1)) > allowed
+}
+
+// Forget drops the marks that came before a time, as the homes drop their heads. It calls rest after each page, and stops if that returns false.
+func (b *Budget) Forget(before time.Time, rest func() bool) {
+	for next := kv.Key(kv.SpaceBudget); ; {
+		var batch kv.Batch
+		from, seen, thinned := next, 0, map[hourOfLog]bool{}
+		next = nil
+		b.disk.Scan(from, kv.End(kv.Key(kv.SpaceBudget)), func(key, value []byte) bool {
+			if seen++; seen > PageMarks {
+				next = slices.Clone(key)
+			} else if m, isMark := markIn(key, value); isMark && m.Came < before.Unix() {
+				batch.Delete(slices.Clone(key))
+				thinned[m.hour()] = true
+			}
+			return next == nil
+		})
+		if batch.Len() > 0 {
+			b.mu.Lock()
+			b.disk.Write(&batch)
+			for hour := range thinned {
+				delete(b.tallies, hour)
+			}
+			b.mu.Unlock()
+		}
+		if next == nil || !rest() {
+			return
+		}
+	}
 }

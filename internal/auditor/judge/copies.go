@@ -290,7 +290,8 @@ func (j *Judge) tendCopies(ctx context.Context) {
 		changed, folding := j.env.Directory.Changed(), !time.Now().Before(due)
 		window := j.env.Directory.Get().Timing().Window
 		oldest := clock.Now().Add(-window)
-		j.budget.Forget(oldest)
+		rest := func() bool { return clock.Sleep(ctx, pageRest) }
+		j.budget.Forget(oldest, rest)
 		isWanted := func(came int64) bool { return folding && came < oldest.Unix() || j.unsent.mayInclude(came) }
 		j.Homes.FoldOf(isWanted, func(e feed.Entry) bool {
 			body, _ := entry.Decode(e.Body)
@@ -306,7 +307,7 @@ func (j *Judge) tendCopies(ctx context.Context) {
 				j.Folding(e)
 			}
 			return folds
-		}, func() bool { return clock.Sleep(ctx, pageRest) })
+		}, rest)
 		j.unsent.madeUp.Store(ctx.Err() == nil)
 		if folding {
 			due = time.Now().Add(max(window/passesPerWindow, time.Second))

@@ -9,6 +9,7 @@ import (
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/auditor/budget"
 	"keelstone.example/treepollen/internal/machine/clock"
+	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/shared/entry"
@@ -23,7 +24,7 @@ const (
 	// tally gives marks to an auditor that counts their periods.
 	tally peer.Method[[]budget.Mark, struct{}] = "judge.tally"
 	// readMarks returns marks of the periods that the caller counts.
-	readMarks peer.Method[marksCursor, marksPage] = "judge.marks"
+	readMarks peer.Method[budget.Cursor, marksPage] = "judge.marks"
 
 	maxMarks  = 1 << 15
 	readPause = time.Minute
@@ -34,16 +35,10 @@ const (
 	readTries = 3
 )
 
-type marksCursor struct {
-	// Edition decides who counts what.
-	Edition uint64
-	At      budget.Cursor
-}
-
 type marksPage struct {
 	// Spent has the marks of periods that the sender has already found past their budget.
 	Marks, Spent []budget.Mark
-	Next         marksCursor
+	Next         budget.Cursor
 	More         bool
 }
 
@@ -170,13 +165,13 @@ func (j *Judge) countMarks(marks []budget.Mark, mayReport bool) {
 	}
 }
 
-func (j *Judge) serveMarks(_ context.Context, from string, c marksCursor) (page marksPage, err error) {
+func (j *Judge) serveMarks(_ context.Context, from string, c budget.Cursor) (page marksPage, err error) {
 	d := j.env.Directory.Get()
-	if page.Next.Edition = d.Serial(); c.Edition != d.Serial() {
-		c.At = budget.Cursor{}
+	if c.Edition != d.Serial() {
+		c = budget.Cursor{Edition: d.Serial()}
 	}
 	var marks []budget.Mark
-	marks, page.Next.At, page.More = j.budget.Since(c.At, func(log head.LogID, p budget.Period) bool {
+	marks, page.Next, page.More = j.budget.Since(c, func(log head.LogID, p budget.Period) bool {
 		return slices.Contains(home.Of(d, spotOf(log, p), home.Copies, func(string) bool { return true }), from)
 	})
 	spent := map[home.Spot]bool{}
@@ -204,21 +199,27 @@ func (j *Judge) HasCounts() bool {
 }
 
 func (j *Judge) readCounts(ctx context.Context) {
-	cursors := map[string]*marksCursor{}
-	for ctx.Err() == nil {
-		changed := j.env.Directory.Changed()
+	for cursors := j.budget.Cursors(); ctx.Err() == nil; {
+		changed, serial, names := j.env.Directory.Changed(), j.env.Directory.Get().Serial(), j.Mirrors.Sources()
+		reached := make([]budget.Cursor, len(names))
 		var reading sync.WaitGroup
-		for _, name := range j.Mirrors.Sources() {
-			if cursors[name] == nil {
-				cursors[name] = &marksCursor{}
-			}
-			cursor := cursors[name]
+		for i, name := range names {
+			reached[i] = cursors[name]
 			reading.Go(func() {
-				j.readCountsAt(ctx, name, cursor)
+				j.readCountsAt(ctx, name, &reached[i])
 				j.noteRead(func(other string) bool { return other == name })
 			})
 		}
 		must.Wait(&reading)
+		cursors = map[string]budget.Cursor{}
+		for i, name := range names {
+			if reached[i].Edition <= serial { // Else it may have passed the marks of a log that this auditor did not know.
+				cursors[name] = reached[i]
+			}
+		}
+		var b kv.Batch
+		budget.PutCursors(&b, cursors)
+		j.env.Store.Write(&b)
 		j.noteRead(func(string) bool { return true }) // Any others have left the directory.
 		clock.SleepOrWake(ctx, clock.UntilBeat(readPause), changed)
 	}
@@ -230,7 +231,7 @@ func (j *Judge) noteRead(isRead func(name string) bool) {
 	j.unread = slices.DeleteFunc(j.unread, isRead)
 }
 
-func (j *Judge) readCountsAt(ctx context.Context, name string, cursor *marksCursor) (whole bool) {
+func (j *Judge) readCountsAt(ctx context.Context, name string, cursor *budget.Cursor) (whole bool) {
 	for failures := 0; failures < readTries; {
 		call, cancel := context.WithTimeout(ctx, readPause/4)
 		page, err := readMarks.Call(call, j.env.Net, name, *cursor)

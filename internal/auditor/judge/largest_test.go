@@ -12,7 +12,7 @@ import (
 
 func TestTheLargestHonestMessagesArrive(t *testing.T) {
 	peertest.Carries(t, tally, make([]budget.Mark, maxMarks), struct{}{})
-	peertest.Carries(t, readMarks, marksCursor{}, marksPage{Marks: make([]budget.Mark, budget.PageMarks)})
+	peertest.Carries(t, readMarks, budget.Cursor{}, marksPage{Marks: make([]budget.Mark, budget.PageMarks)})
 	periods := make([]budget.Period, 24_000) // A sweep binds that many heads, each of which may have its own hour.
 	peertest.Carries(t, askWithin, periodsOfLog{Periods: periods}, periods)
 	peertest.Carries(t, askBacking, backingRequest{Trees: make([]head.Tree, offeredAtOnce)}, backing{})

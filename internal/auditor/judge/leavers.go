@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/auditor/budget"
 	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/shared/directory"
@@ -42,7 +43,7 @@ func (j *Judge) readLeavers(ctx context.Context) {
 }
 
 func (j *Judge) readLeaver(ctx context.Context, name string) {
-	var cursor marksCursor
+	var cursor budget.Cursor
 	if !j.readCountsAt(ctx, name, &cursor) {
 		return
 	}

@@ -267,7 +267,7 @@ func TestMarksOfAnEarlierReleaseCountThoughTheLogHasTwoKeys(t *testing.T) {
 		for _, name := range w.auditors {
 			var formless kv.Batch
 			w.Disk(name).Scan(kv.Key(kv.SpaceBudget), kv.End(kv.Key(kv.SpaceBudget)), func(key, value []byte) bool {
-				if len(value) == 16 {
+				if len(value) == 24 {
 					formless.Set(slices.Clone(key), slices.Clone(value[:8]))
 				}
 				return true
