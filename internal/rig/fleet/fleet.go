@@ -34,6 +34,7 @@ type Config struct {
 	Machine int
 	Data    string        // holds a folder for each node
 	Almanac *past.Almanac // if set, what the nodes start with
+	Stored  string        // if set, the store that auditors start with
 	Out     string        // receives the end of each node's log
 	Epoch   time.Time     // of the simulated logs
 	Began   time.Time     // the run, if that was after Epoch

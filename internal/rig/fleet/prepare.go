@@ -21,6 +21,8 @@ import (
 	"keelstone.example/treepollen/internal/rig/plan"
 	"keelstone.example/treepollen/internal/rig/rigged"
 	"keelstone.example/treepollen/internal/rig/scenario"
+	"keelstone.example/treepollen/internal/rig/stored"
+	"keelstone.example/treepollen/internal/shared/directory"
 )
 
 // trustedProxies lists the machines whose clients speak for many addresses: the drivers, and this
@@ -69,6 +71,11 @@ func (n *node) prepare(config Config, proxies []netip.Prefix) error {
 	}
 	if config.Almanac != nil && !exists(n.pagesDir()) { // A machine that comes back keeps what its nodes have stored.
 		if err := n.inherit(config.Almanac); err != nil {
+			return err
+		}
+	}
+	if store := filepath.Join(n.dir, nodedir.StoreDir); config.Stored != "" && n.Role == directory.Auditor && !exists(store) {
+		if err := stored.Give(config.Stored, store); err != nil {
 			return err
 		}
 	}

@@ -48,7 +48,9 @@ func readPast(s *scenario.Scenario, stores string, epoch time.Time) (history, er
 	if stores == "" {
 		return wanted, nil
 	}
-	if s.Network.History.Duration == 0 {
+	if s.Stored.Log != "" {
+		wanted.Logs += fmt.Sprintf(", stored %+v", s.Stored)
+	} else if s.Network.History.Duration == 0 {
 		return wanted, errors.New("--stores needs a scenario with network.history")
 	}
 	path := filepath.Join(stores, pastFile)
@@ -77,6 +79,10 @@ func Bind(config Config, epoch time.Time) (err error) {
 		return err
 	}
 	m.simulateLogs()
+	if m.Plan.Scenario.Stored.Log != "" {
+		_, err = m.fillStore()
+		return err
+	}
 	_, err = m.bindUntil(time.Now())
 	return err
 }

@@ -118,9 +118,13 @@ func (m *machine) runNodes(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	filled, err := m.fillStore()
+	if err != nil {
+		return err
+	}
 	m.declare()
 	m.fleet, err = fleet.Start(fleet.Config{
-		Plan: m.Plan, Machine: m.Machine, Data: m.Data, Almanac: almanac, Out: m.Out,
+		Plan: m.Plan, Machine: m.Machine, Data: m.Data, Almanac: almanac, Stored: filled, Out: m.Out,
 		Epoch: m.past.Epoch, Began: m.epoch, Rig: m.Rig, Product: m.Product, OwnCores: m.OwnCores, ProfileAt: m.ProfileAt,
 	})
 	if err != nil {

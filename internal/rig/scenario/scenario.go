@@ -23,6 +23,7 @@ type Scenario struct {
 	Settle   Span   `toml:"settle"`
 
 	Network      Network      `toml:"network"`
+	Stored       Stored       `toml:"stored"`
 	Load         Load         `toml:"load"`
 	Logs         []Log        `toml:"log"`
 	Forks        []Fork       `toml:"fork"`
@@ -71,6 +72,13 @@ type Network struct {
 	// History is how far back the almanac reaches when the run begins, if the relays have room.
 	History       Span  `toml:"history"`
 	DiskBudgetMiB int64 `toml:"disk_budget_mib"`
+}
+
+// Stored gives each auditor so many heads of one of the scenario's own logs, which came over a time before the run.
+type Stored struct {
+	Log   string `toml:"log"`
+	Heads int    `toml:"heads"`
+	Over  Span   `toml:"over"`
 }
 
 // Load describes the honest clients.

@@ -60,6 +60,7 @@ func (s *Scenario) validate() error {
 	within(p, "expect.let_go", s.Expect.LetGo, 0, 1)
 	within(p, "expect.copies", s.Expect.Copies, 0, s.Network.Auditors)
 	p.unless(s.Expect.MovedShares == 0 || s.Expect.MovedShares > 0 && len(s.Changes) > 0 && len(s.Faults) == 0, "expect.moved_shares must be positive, and needs a change and no faults")
+	s.validateStored(p)
 	s.validateLoad(p)
 	s.validateLogs(p)
 	s.validateForks(p)
@@ -77,6 +78,17 @@ func (s *Scenario) validate() error {
 	}
 	p.unless(slices.IsSortedFunc(s.Changes, func(a, b Change) int { return cmp.Compare(a.At.Duration, b.At.Duration) }), "changes are out of order")
 	return errors.Join(*p...)
+}
+
+func (s *Scenario) validateStored(p *problems) {
+	if s.Stored == (Stored{}) {
+		return
+	}
+	p.unless(slices.ContainsFunc(s.Logs, func(l Log) bool { return l.Name == s.Stored.Log && l.Timestamped }), "stored.log must name a log with timestamped = true")
+	p.unless(s.Network.Auditors == 3, "stored needs three auditors, so that each is home to every head")
+	p.unless(s.Network.History.Duration == 0 && len(s.Changes) == 0, "stored goes neither with network.history nor with change")
+	within(p, "stored.heads", s.Stored.Heads, 0, 100_000_000)
+	within(p, "stored.over", s.Stored.Over.Duration, time.Second, Oldest)
 }
 
 func (s *Scenario) validateLoad(p *problems) {

@@ -24,11 +24,16 @@ const (
 )
 
 func (r *Replica) listingOf(key, value []byte) listing {
-	return listing{r.hash(key, value), r.height(value)}
+	return listing{r.hash(key, value), heightOf(r.config.Rules, value)}
 }
 
-func (r *Replica) height(value []byte) uint32 {
-	return uint32(min(max(r.config.Rules.Height(value), 0), math.MaxUint32))
+func heightOf(rules Rules, value []byte) uint32 {
+	return uint32(min(max(rules.Height(value), 0), math.MaxUint32))
+}
+
+// ListingFor gives the listing of a record, as it is stored.
+func ListingFor(rules Rules, r Record) []byte {
+	return listing{sha256.Sum256(rules.State(appendKey(nil, r.Key), r.Value)), heightOf(rules, r.Value)}.under(r.Key).Value
 }
 
 func (l listing) digest() Digest { return Digest(l.hash[:]) }

@@ -232,7 +232,7 @@ func (r *Replica) put(offers []Offer, pulled bool) {
 				r.remember(r.recordDigest(o.Key, own))
 				continue
 			}
-		case r.floor > 0 && isBelow(r.floor, r.height(o.Value)):
+		case r.floor > 0 && isBelow(r.floor, heightOf(r.config.Rules, o.Value)):
 			continue
 		case !r.config.Rules.HasRoom(o.Record, pulled):
 			o.Err = ErrNotYet
