@@ -119,7 +119,7 @@ func (r *Replica) page(f Fetch) Reply {
 		scan = r.config.Disk.Scan
 	}
 	reply, size, seen := Reply{Life: r.shards[f.Span.Shard].life}, 0, 0
-	for key, value := range r.scanSpan(scan, f.Span, f.Floor) {
+	for key, value := range r.scanSpan(scan, f) {
 		if seen++; size >= r.pageBytes || seen > 2*r.maxHave {
 			reply.Next = slices.Clone(key)
 			break

@@ -61,9 +61,11 @@ type sums struct {
 
 type bucketSum struct {
 	sum
-	// No record is higher than highest.
-	highest uint32
-	stems   stems
+	// No record is higher than highest, and none with a key longer than a stem is higher than highestLong.
+	highest, highestLong uint32
+	// The other keys are from firstShort to lastShort.
+	firstShort, lastShort []byte
+	stems                 stems
 }
 
 func (s *sums) bucket(bucket byte) Digest {
@@ -87,9 +89,19 @@ func (r *Replica) recordDigest(key, value []byte) Digest {
 	return Digest(hash[:])
 }
 
-func (b *bucketSum) include(l listing) {
+func (r *Replica) include(b *bucketSum, key []byte, l listing) {
 	b.add(sumOf(l.hash), bits.Add64)
 	b.highest = max(b.highest, l.height)
+	if len(key) > r.config.Stem {
+		b.highestLong = max(b.highestLong, l.height)
+		return
+	}
+	if b.firstShort == nil || bytes.Compare(key, b.firstShort) < 0 {
+		b.firstShort = append(b.firstShort[:0], key...)
+	}
+	if bytes.Compare(key, b.lastShort) > 0 {
+		b.lastShort = append(b.lastShort[:0], key...)
+	}
 }
 
 // change goes with every write and deletion, in a shard that has been read. It returns the new value's listing.
@@ -112,7 +124,7 @@ func (r *Replica) change(key, from, to []byte) (l listing) {
 	if to != nil {
 		l = r.listingOf(key, to)
 		s.whole.add(sumOf(l.hash), bits.Add64)
-		b.include(l)
+		r.include(b, key, l)
 		b.stems.add(r.stemOf(key))
 		r.remember(l.digest())
 	}
@@ -161,7 +173,7 @@ func (r *Replica) readBucket(shard, bucket byte) (b *bucketSum, next []byte) {
 			next = slices.Clone(key)
 			return false
 		}
-		b.include(decodeListing(stored))
+		r.include(b, key, decodeListing(stored))
 		if s := r.stemOf(key); len(all) == 0 || all[len(all)-1] != s {
 			all = append(all, s)
 		}

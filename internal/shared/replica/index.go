@@ -86,19 +86,16 @@ func within(scan scanner, prefix, from, to []byte) iter.Seq2[[]byte, []byte] {
 	}
 }
 
-// scanSpan passes over the buckets that are all below a floor.
-func (r *Replica) scanSpan(scan scanner, s Span, floor int64) iter.Seq2[[]byte, []byte] {
+// scanSpan passes over some of what is below the floors of a fetch.
+func (r *Replica) scanSpan(scan scanner, f Fetch) iter.Seq2[[]byte, []byte] {
 	return func(yield func(key, value []byte) bool) {
-		r.read(s.Shard)
-		for _, bucket := range s.Buckets {
-			b, prefix := r.shards[s.Shard].buckets[bucket], []byte{s.Shard, bucket}
-			if len(s.To) > 0 && bytes.Compare(prefix, s.To) >= 0 {
-				return
-			}
-			if b == nil || isBelow(floor, b.highest) || bytes.Compare(prefix, s.From[:min(len(s.From), len(prefix))]) < 0 {
+		r.read(f.Span.Shard)
+		for _, bucket := range f.Span.Buckets {
+			from, to := r.shards[f.Span.Shard].buckets[bucket].narrow(f, bucket)
+			if from == nil {
 				continue
 			}
-			for key, value := range within(scan, prefix, s.From, s.To) {
+			for key, value := range within(scan, []byte{f.Span.Shard, bucket}, from, to) {
 				if !yield(key, value) {
 					return
 				}
@@ -107,9 +104,31 @@ func (r *Replica) scanSpan(scan scanner, s Span, floor int64) iter.Seq2[[]byte, 
 	}
 }
 
+// narrow gives the ends of the keys in a bucket that a fetch may want, or nil if it wants none.
+func (b *bucketSum) narrow(f Fetch, bucket byte) (from, to []byte) {
+	if b == nil || isBelow(f.Floor, b.highest) {
+		return nil, nil
+	}
+	from, to = []byte{f.Span.Shard, bucket}, f.Span.To
+	if isBelow(max(f.Floor, f.LongFloor), b.highestLong) {
+		if b.firstShort == nil {
+			return nil, nil
+		}
+		from = b.firstShort
+		if len(to) == 0 || bytes.Compare(b.lastShort, to) < 0 {
+			to = slices.Concat(b.lastShort, []byte{0})
+		}
+	}
+	from = slices.MaxFunc([][]byte{from, f.Span.From}, bytes.Compare)
+	if !f.Span.has(from) || from[1] != bucket {
+		return nil, nil
+	}
+	return from, to
+}
+
 // digestsIn lists this node's records from the start of a span, and says where it stopped if they are too many.
 func (r *Replica) digestsIn(s Span) (have []Digest, end []byte) {
-	for key, stored := range r.scanSpan(r.config.Disk.ScanListings, s, 0) {
+	for key, stored := range r.scanSpan(r.config.Disk.ScanListings, Fetch{Span: s}) {
 		if len(have) == r.maxHave {
 			return have, slices.Clone(key)
 		}

@@ -2,9 +2,11 @@ package replica
 
 import (
 	"encoding/binary"
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"testing"
 
 	"keelstone.example/treepollen/internal/machine/must"
@@ -103,5 +105,40 @@ func TestTheFiltersOfAllBucketsHaveABound(t *testing.T) {
 	w.nodes["a1"].SetEdition(w.edition)
 	if words := len(w.nodes["a1"].newStems(make([]stem, 1<<20)).words); words*buckets*shards > mostWords {
 		t.Errorf("a bucket with a million stems has %d words", words)
+	}
+}
+
+// countingDisk counts the listings that are read.
+type countingDisk struct {
+	*mapDisk
+	listed int
+}
+
+func (d *countingDisk) ScanListings(lo []byte, visit func(key, value []byte) bool) {
+	d.mapDisk.ScanListings(lo, func(key, value []byte) bool {
+		d.listed++
+		return visit(key, value)
+	})
+}
+
+func TestAFetchOfShortKeysPassesOverTheLongOnes(t *testing.T) {
+	w := newWorld(0, "a1")
+	w.assign("a1")
+	n, want := w.nodes["a1"], []string{"\x00\x01m1", "\x00\x01m5", "\x00\x03high"}
+	for i := range 1000 {
+		must.Do(w.put("a1", record(string([]byte{0, byte(i % 2), byte(i / 4)})+fmt.Sprint("long", i), 1)))
+	}
+	for _, key := range want[:2] {
+		must.Do(w.put("a1", record(key, 1)))
+	}
+	must.Do(w.put("a1", record(want[2], 9)))
+	disk := &countingDisk{mapDisk: n.disk}
+	n.config.Disk, n.limits = disk, usualLimits
+	var got []string
+	for _, r := range n.page(Fetch{Span: Span{Buckets: []byte{0, 1, 2, 3}}, LongFloor: 5}).Records {
+		got = append(got, string(r.Key))
+	}
+	if !slices.Equal(got, want) || disk.listed > 10 {
+		t.Errorf("it gives %q, for which it read %d listings", got, disk.listed)
 	}
 }
