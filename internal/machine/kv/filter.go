@@ -16,6 +16,8 @@ const (
 	maxSketchWords = 1 << 22
 	// A sketch begins with up to so many keys for each word. It cannot forget deleted ones, so it is replaced after as many again.
 	keysPerWord = 4
+	// Reading the clock costs as much as reading a key.
+	keysPerPace = 64
 )
 
 // sketch is a Bloom filter that sets three bits of one word for each key.
@@ -112,26 +114,30 @@ func (d *Disk) renew(f *filter, words int) {
 	}
 	d.filters.scans.Go(func() {
 		defer f.scanning.Store(false)
-		if needed := d.sketch(f, words) / keysPerWord; needed > words && words < maxSketchWords {
-			d.sketch(f, min(2*needed, maxSketchWords))
+		for !d.sketch(f, words) && !d.filters.closing.Load() {
+			words = min(4*words, maxSketchWords)
 		}
 	})
 }
 
-func (d *Disk) sketch(f *filter, words int) (keys int) {
+// sketch gives up as soon as the keys are too many for one that could be larger.
+func (d *Disk) sketch(f *filter, words int) (whole bool) {
 	s := &sketch{seed: maphash.MakeSeed(), words: make([]atomic.Uint64, words)}
 	d.filters.writing.Lock()
 	f.next = s
 	d.filters.writing.Unlock()
 	var pacer clock.Pacer
+	keys, whole := 0, true
 	d.Scan(f.prefix, End(f.prefix), func(key, _ []byte) bool {
-		pacer.Pace()
 		s.add(key)
-		keys++
-		return !d.filters.closing.Load()
+		if keys++; keys%keysPerPace == 0 {
+			pacer.Pace()
+			whole = !d.filters.closing.Load() && (keys <= keysPerWord*words || words == maxSketchWords)
+		}
+		return whole
 	})
-	if !d.filters.closing.Load() {
+	if whole {
 		f.complete.Store(s)
 	}
-	return keys
+	return whole
 }
