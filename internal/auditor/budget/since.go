@@ -93,13 +93,17 @@ func (b *Budget) Since(c Cursor, wanted func(head.LogID, Period) bool) (marks []
 	return marks, c, upTo < end
 }
 
-// stored reads a page of those that were stored since a time. It jumps over each period that is not wanted.
+// stored reads a page of those that were stored since a time. It jumps over each period that has none, or is not wanted.
 func (b *Budget) stored(from []byte, since int64, wanted func(head.LogID, Period) bool) (marks []Mark, next []byte) {
 	next = kv.Key(kv.SpaceBudget, from[1:])
 	var lastWanted hourOfLog
 	for left := PageMarks * passedPerMark; next != nil && left > 0; {
 		from, next = next, nil
 		b.disk.Scan(from, kv.End(kv.Key(kv.SpaceBudget)), func(key, value []byte) bool {
+			if isQuietPeriod(key, value, since) {
+				next, left = kv.End(key), left-passedPerMark
+				return false
+			}
 			m, isMark := markIn(key, value)
 			if !isMark {
 				return true

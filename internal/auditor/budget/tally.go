@@ -36,11 +36,13 @@ type hourOfLog struct {
 func (m Mark) hour() hourOfLog { return hourOfLog{entry.LogOf(m.Key), m.Period} }
 
 // A mark's key is the log, the period and the head. Its value is when it came, the head's form, and when it was stored here.
+// The key without a head has the last of those times.
 func (h hourOfLog) prefix() []byte { return kv.Key(kv.SpaceBudget, h.log[:], h.period.Name()) }
 
 // Put adds a mark to a batch.
 func (m Mark) Put(b *kv.Batch, stored int64) {
 	b.Set(m.key(), slices.Concat(kv.Uint(m.Came), kv.Uint(uint64(m.Form)), kv.Uint(stored)))
+	b.Set(m.hour().prefix(), kv.Uint(stored))
 }
 
 func (m Mark) key() []byte { return append(m.hour().prefix(), m.Key[:]...) }
@@ -60,7 +62,15 @@ func allowedIn(log *head.Log, p Period) int {
 // maxTallies bounds the counts in memory, since a log can date each head in another hour.
 const maxTallies = 1 << 16
 
-const markKeySize = 1 + len(head.LogID{}) + 17 + feed.KeySize
+const (
+	prefixSize  = 1 + len(head.LogID{}) + 17
+	markKeySize = prefixSize + feed.KeySize
+)
+
+// isQuietPeriod reports whether a key begins a period in which no mark was stored since a time.
+func isQuietPeriod(key, value []byte, since int64) bool {
+	return len(key) == prefixSize && len(value) == 8 && storedIn(value) < since
+}
 
 // marked gives a head for each of a period's first checkpoints.
 func (b *Budget) marked(log *head.Log, p Period, limit int) (keys []feed.Key) {
@@ -168,6 +178,8 @@ func (b *Budget) Forget(before time.Time, rest func() bool) {
 			} else if m, isMark := markIn(key, value); isMark && m.Came < before.Unix() {
 				batch.Delete(slices.Clone(key))
 				thinned[m.hour()] = true
+			} else if isQuietPeriod(key, value, before.Unix()) {
+				batch.Delete(slices.Clone(key))
 			}
 			return next == nil
 		})
