@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -50,56 +51,87 @@ func Fill(c Config) error {
 	if err := os.RemoveAll(unfinished); err != nil {
 		return err
 	}
-	disk, err := kv.OpenDisk(unfinished, slog.New(slog.DiscardHandler), func(o *pebble.Options) {
-		o.MemTableSize = 64 << 20
-		o.CompactionConcurrencyRange = func() (int, int) { return 1, runtime.GOMAXPROCS(0) }
+	f := newFiller(c)
+	// Each pass has a tenth of the heads of the last, in the order of their keys. That takes few
+	// merges, and still leaves each of the store's levels spread over all keys, as the order of arrival does.
+	for first, options := 0, inBulk; first < c.Heads; options = kv.WithLargeCache(true) {
+		end := c.Heads - (c.Heads-first)/10
+		if err := f.withDisk(unfinished, options, func() { f.writeHeads(first, end) }); err != nil {
+			return err
+		}
+		first = end
+	}
+	if err := f.withDisk(unfinished, kv.WithLargeCache(true), f.writeNotes); err != nil {
+		return err
+	}
+	return os.Rename(unfinished, c.Folder)
+}
+
+// Into writes the heads into a store that no node has open.
+func Into(store kv.Store, c Config) {
+	f := newFiller(c)
+	f.disk = store
+	f.writeHeads(0, c.Heads)
+	f.writeNotes()
+}
+
+// inBulk makes tables as large as those that merges leave in the lowest level.
+var inBulk kv.Option = func(o *pebble.Options) {
+	o.MemTableSize = 128 << 20
+	for level := range o.TargetFileSizes {
+		o.TargetFileSizes[level] = 32 << 20
+	}
+}
+
+// withDisk waits for the merges that a write leaves, which each auditor would otherwise make.
+func (f *filler) withDisk(folder string, options kv.Option, write func()) error {
+	var merges atomic.Int64
+	disk, err := kv.OpenDisk(folder, slog.New(slog.DiscardHandler), options, func(o *pebble.Options) {
+		o.CompactionConcurrencyRange = func() (int, int) { return runtime.GOMAXPROCS(0), runtime.GOMAXPROCS(0) }
+		o.EventListener.CompactionBegin = func(pebble.CompactionInfo) { merges.Add(1) }
+		o.EventListener.CompactionEnd = func(pebble.CompactionInfo) { merges.Add(-1) }
 	})
 	if err != nil {
 		return err
 	}
-	newFiller(c, disk).fill()
-	if err := disk.Close(); err != nil {
-		return err
+	f.disk = disk
+	write()
+	const pause, calmPauses = 10 * time.Millisecond, 20
+	for calm := 0; calm < calmPauses; time.Sleep(pause) {
+		if calm++; merges.Load() > 0 {
+			calm = 0
+		}
 	}
-	// Opening it moves the last writes into tables.
-	if disk, err = kv.OpenDisk(unfinished, slog.New(slog.DiscardHandler)); err != nil {
-		return err
-	}
-	return errors.Join(disk.Close(), os.Rename(unfinished, c.Folder))
+	return disk.Close()
 }
 
 type filler struct {
 	Config
-	disk *kv.Disk
+	disk kv.Store
 	logs *head.Logs
 	log  head.LogID
 	tip  head.Tree
 	keys []feed.Key
 }
 
-func newFiller(c Config, disk *kv.Disk) *filler {
+func newFiller(c Config) *filler {
 	ownSignature := func(ed25519.PublicKey) func(message, signature []byte) bool {
 		return func(_, _ []byte) bool { return true }
 	}
-	f := &filler{Config: c, disk: disk, logs: c.Directory.Logs().WithVerifier(ownSignature), keys: make([]feed.Key, c.Heads)}
+	f := &filler{Config: c, logs: c.Directory.Logs().WithVerifier(ownSignature), keys: make([]feed.Key, c.Heads)}
 	f.log, f.tip = must.Get(f.logs.Open(c.Log.Head().Note)).LogID(), c.Log.Tree(c.Log.SizeAt(c.Log.Config().Epoch))
 	return f
 }
 
-// fill makes passes over the keys, each with a tenth of the heads of the last. That takes few merges, and
-// still leaves each of the store's levels spread over all keys, as writes in the order of arrival do.
-func (f *filler) fill() {
-	for first := 0; first < f.Heads; {
-		end := f.Heads - (f.Heads-first)/10
-		f.writeMarksAndHeads(first, end)
-		first = end
-	}
+// writeNotes adds what an auditor notes as it runs. Each is level with the others' marks.
+func (f *filler) writeNotes() {
 	cursors := map[string]budget.Cursor{}
 	for _, auditor := range f.Directory.Auditors() {
 		cursors[auditor.Name] = budget.Cursor{Edition: f.Directory.Serial(), Level: f.Log.Config().Epoch.Unix()}
 	}
 	var b kv.Batch
 	budget.PutCursors(&b, cursors)
+	home.PutKeys(&b, f.Directory)
 	f.disk.WriteSync(&b)
 }
 
@@ -109,7 +141,7 @@ func (f *filler) timeOf(serial int) time.Time {
 
 func (f *filler) sizeOf(serial int) int64 { return max(f.Log.SizeAt(f.timeOf(serial)), 1) }
 
-func (f *filler) writeMarksAndHeads(first, end int) {
+func (f *filler) writeHeads(first, end int) {
 	type placed struct {
 		spot   home.Spot
 		serial int

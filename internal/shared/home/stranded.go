@@ -122,7 +122,7 @@ func (s *Stranded) find(d *directory.Directory) (samples []sample) {
 	}
 	var b kv.Batch
 	if len(samples) == 0 {
-		b.Set(verifiedUnderKey, peer.Encode(known))
+		PutKeys(&b, d)
 	} else {
 		b.Delete(verifiedUnderKey)
 	}
