@@ -59,6 +59,7 @@ func newCanaries(self string, d *directory.Live) *canaries {
 
 // Admit implements intake.Backend. A canary takes a head's course, but as nobody's, so it adds to no crowd.
 func (r *Relay) Admit(ctx context.Context, in intake.HandIn) (results []api.Result, ticketID string) {
+	r.awaitStart(ctx)
 	if !slices.ContainsFunc(in.Heads, r.canaries.is) {
 		return r.admit(ctx, in)
 	}

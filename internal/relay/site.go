@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/host"
 	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/machine/visitor"
@@ -29,6 +30,7 @@ const (
 	maxWaiting, clientsShare = 16 * maxClaims, 32
 	// callsPerSecond is well within a peer's share.
 	callsPerSecond = 200
+	startPoll      = 20 * time.Millisecond
 	siteTimeout    = 3 * time.Second
 )
 
@@ -57,6 +59,7 @@ type waitingClaim struct {
 // site is a relay's dealings with the others behind its URL.
 type site struct {
 	env     host.Env
+	began   time.Time
 	collect func(ticket string, skip ...int) ([]api.Collected, bool)
 	calls   *peer.Shares
 
@@ -67,9 +70,19 @@ type site struct {
 }
 
 func newSite(env host.Env, collect func(string, ...int) ([]api.Collected, bool)) *site {
-	s := &site{env: env, collect: collect, calls: peer.NewShares(callsPerSecond, 1), waiting: map[string][]*waitingClaim{}, byClient: map[visitor.ID]int{}}
+	s := &site{env: env, began: time.Now(), collect: collect, calls: peer.NewShares(callsPerSecond, 1), waiting: map[string][]*waitingClaim{}, byClient: map[visitor.ID]int{}}
 	collectThere.Handle(env.Mux.For(s.has), s.serve)
 	return s
+}
+
+// awaitStart holds a hand-in over an ordinary restart, which takes under a second. The client
+// cannot ask for another relay of the site, and a plain load balancer does not try one.
+func (r *Relay) awaitStart(ctx context.Context) {
+	for !r.Ready() && time.Since(r.site.began) < siteTimeout && r.env.Directory.Get().SiteRelays(r.env.Self) != nil {
+		if !clock.Sleep(ctx, startPoll) {
+			return
+		}
+	}
 }
 
 // has reports whether another relay shares this one's URL.

@@ -129,3 +129,24 @@ func TestARelayAsksOnlyTheOneOfItsSiteThatGaveATicket(t *testing.T) {
 		}
 	})
 }
+
+func TestARelayOfASiteHoldsHandInsOverARestartButNotForLong(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w, log := oldWorld(t, 6, 3, simlog.Tiles)
+		w.shareURL(w.relays[:3])
+		w.startBusy()
+		relay := w.relays[1]
+		w.Boot(relay)
+		if got := w.give(relay, oldFork(log, 500_001)); got != api.Durable {
+			t.Errorf("right after its start, it answered %q", got)
+		}
+		for _, name := range w.all {
+			w.Crash(name)
+		}
+		w.Boot(relay)
+		time.Sleep(5 * time.Second)
+		if began := time.Now(); w.give(relay, oldFork(log, 600_001)) != api.Retry || time.Since(began) > 2*time.Second {
+			t.Errorf("with no peer, it held a hand-in for %v, or took it", time.Since(began))
+		}
+	})
+}
