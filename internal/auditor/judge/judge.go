@@ -45,7 +45,8 @@ type Judge struct {
 	refill  refill
 	unsent  unsent
 	// unsought wakes the search for branches.
-	unsought clock.Signal
+	unsought  clock.Signal
+	heldPolls chan heldPoll
 	// voting orders this auditor's votes.
 	voting    sync.Mutex
 	tipsQueue tipsQueue
@@ -114,7 +115,7 @@ type docket struct {
 
 // New opens what env's store holds.
 func New(env host.Env) *Judge {
-	j := &Judge{env: env, budget: budget.New(env.Store), logs: map[head.LogID]*docket{}, unsought: clock.NewSignal()}
+	j := &Judge{env: env, budget: budget.New(env.Store), logs: map[head.LogID]*docket{}, unsought: clock.NewSignal(), heldPolls: make(chan heldPoll, maxHeldPolls)}
 	j.budget.FormOf = j.formOfCopy
 	j.refill.began = clock.Now().Unix()
 	j.doubted.seed = maphash.MakeSeed()
@@ -150,7 +151,7 @@ func (j *Judge) Run(ctx context.Context) {
 	defer must.Wait(&running)
 	unsure := j.lastOpened() // Before the feed brings newer ones.
 	running.Go(func() { j.resend(ctx, unsure) })
-	for _, run := range []func(context.Context){j.Ledger.Run, j.Homes.Run, j.review, j.doChores, j.tendCopies, j.tendRanges, j.seekBranches, j.endRefill, j.sweepLinks, j.renewPolled} {
+	for _, run := range []func(context.Context){j.Ledger.Run, j.Homes.Run, j.review, j.doChores, j.tendCopies, j.tendRanges, j.seekBranches, j.endRefill, j.sweepLinks, j.renewPolled, j.publishHeldPolls} {
 		running.Go(func() { run(ctx) })
 	}
 	running.Go(func() { j.seekBacking(ctx) })

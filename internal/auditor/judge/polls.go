@@ -34,18 +34,18 @@ func (j *Judge) Polled(h head.Head) {
 		}
 	})
 	for _, earlier := range j.placedPolls(h) {
-		j.publishPolled(earlier)
+		j.publishPolled(earlier, true)
 	}
-	j.publishPolled(h)
+	j.publishPolled(h, true)
 }
 
-// Served returns the largest size that a log is known to have served to any auditor, and the time from one auditor's poll to the next one's.
+// Served returns the largest size that a log is known to have served to any auditor, and the time from one prompt auditor's poll to the next one's.
 func (j *Judge) Served(log head.LogID) (size int64, every time.Duration) {
 	j.with(log, func(d *docket) { size = max(d.servedElsewhere, d.largestPoll.Tree.N) })
 	d, m := j.env.Directory.Get(), j.Mirrors.Of(log)
 	every = d.Timing().Poll
 	if size > 0 && m != nil && m.Interval() <= every && !j.OverBudget(log) { // Else it has heard of no poll yet, the turns are uneven, or few polls are published.
-		return size, every / time.Duration(max(len(d.Auditors()), 1))
+		return size, every * time.Duration(promptStride(d)) / time.Duration(max(len(d.Auditors()), 1))
 	}
 	return size, unknownTurn
 }
@@ -81,7 +81,7 @@ func (j *Judge) placedPolls(h head.Head) (placed []head.Head) {
 	return placed
 }
 
-func (j *Judge) publishPolled(h head.Head) {
+func (j *Judge) publishPolled(h head.Head, mayWait bool) {
 	switch {
 	case j.Check(h.LogID(), h.Tree()) != ledger.Consistent:
 		if !j.holdsTree(h) {
@@ -92,6 +92,7 @@ func (j *Judge) publishPolled(h head.Head) {
 		p.Polled = true
 		j.announce(feed.Main, p)
 	case !j.isNewlyPolled(h): // A log may sign a frozen tree anew for every poll.
+	case mayWait && j.holdPoll(h):
 	case !j.isOver(h.Log(), 0) || j.longUncovered(h):
 		p := j.bridged(h)
 		p.Polled = true

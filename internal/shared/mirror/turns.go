@@ -51,13 +51,17 @@ func (m *Mirror) offset(interval time.Duration) time.Duration {
 // evenly over the network's interval, even for a log with a longer one, so that all find much the same head.
 func (m *Mirror) untilTurn(interval, pause time.Duration) time.Duration {
 	s := m.set
-	auditors := s.env.Directory.Get().Auditors()
-	rank := 0
-	for _, node := range auditors {
+	auditors, rank := s.env.Directory.Get().Auditors(), s.Turn()
+	phase := min(interval, s.timing().Poll)/time.Duration(max(len(auditors), 1))*time.Duration(rank) + m.offset(interval)
+	return pause + interval - time.Duration(clock.Now().Add(pause-phase).UnixNano())%interval
+}
+
+// Turn is this auditor's place in the order in which all poll a log.
+func (s *Set) Turn() (rank int) {
+	for _, node := range s.env.Directory.Get().Auditors() {
 		if node.Name < s.env.Self {
 			rank++
 		}
 	}
-	phase := min(interval, s.timing().Poll)/time.Duration(max(len(auditors), 1))*time.Duration(rank) + m.offset(interval)
-	return pause + interval - time.Duration(clock.Now().Add(pause-phase).UnixNano())%interval
+	return rank
 }
