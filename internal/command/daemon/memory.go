@@ -20,6 +20,8 @@ const (
 	collectEvery = 5 * time.Second
 	quietRoom    = 8 << 20
 	extraRoom    = 16 << 20
+	// A collection costs as much as is live, so a quiet relay with the almanac would spend a tenth of its CPU on quietRoom.
+	leastRoomShare = 0.4
 	// rateSpan is long enough that one flush or compaction of the store does not count as load.
 	rateSpan = 10 * time.Second
 )
@@ -38,7 +40,7 @@ func limitMemory() int64 {
 // gcPercent is the room for garbage, as a percentage of a live heap, for a node
 // that allocates so many bytes a second.
 func gcPercent(live, rate float64) int {
-	room := max(quietRoom, min(rate*collectEvery.Seconds(), 2*live, live+extraRoom))
+	room := max(quietRoom, live*leastRoomShare, min(rate*collectEvery.Seconds(), 2*live, live+extraRoom))
 	return int(math.Ceil(100 * room / live))
 }
 

@@ -22,7 +22,7 @@ func TestTheHeapFollowsTheLoad(t *testing.T) {
 		{"young and idle", 9, 0.5, 17},
 		{"just started", 5, 200, 15},
 		{"old and idle", 20, 0.5, 28},
-		{"idle with much to keep", 80, 0.5, 88},
+		{"idle with much to keep", 80, 0.5, 112},
 		{"lightly loaded", 20, 3, 35},
 		{"busy", 32, 100, 80},
 	} {
