@@ -51,6 +51,7 @@ func (m *Mirror) Fetch(ctx context.Context, tree head.Tree) error {
 // Consult asks the log for just what BridgeFrom(tree.N) lacks. The root of tree is only
 // a guess that may save a request. Concurrent calls share requests.
 func (m *Mirror) Consult(ctx context.Context, tree head.Tree) error {
+	growStack(0)
 	_, err := m.consult(ctx, tree)
 	return err
 }
@@ -169,6 +170,7 @@ func (m *Mirror) board(ctx context.Context, places []place, fetch fetcher) []*fl
 			m.flights[at] = f
 			go func() {
 				defer close(f.done)
+				growStack(0)
 				f.patch, f.err = fetch(flightCtx, at)
 			}()
 		}
