@@ -2,6 +2,7 @@ package home
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"os"
@@ -21,28 +22,33 @@ import (
 	"keelstone.example/treepollen/internal/shared/mirror"
 )
 
-// BenchmarkKeep gives the CPU of three auditors and three relays for a proven head, at 5,000 a second.
-// The relays' part is what they take beyond deaf ones, which store nothing. Give it -benchtime 60000x.
+// BenchmarkKeep gives the CPU of three auditors and three relays for a proven head, at 2,500 a second.
+// At more, a home would pass maxWaiting, and relays would pull. The relays' part is what they take beyond deaf ones,
+// which store nothing. Give it -benchtime 30000x.
 func BenchmarkKeep(b *testing.B) {
 	sim := simlog.New(simlog.Config{Origin: "example.com/log", Size: 1e9})
 	config := head.LogConfig{Origin: sim.Origin(), Key: sim.Key()}
-	logs, random := must.Get(head.NewLogs([]head.LogConfig{config})), rand.New(rand.NewPCG(1, 1))
+	logs, random := must.Get(head.NewLogs([]head.LogConfig{config})).WithVerifier(quickverify.Ed25519), rand.New(rand.NewPCG(1, 1))
 	var heads []Judged
 	for _, relays := range []struct {
 		name   string
 		budget int64
-	}{{"deaf", 0}, {"with room", 8 << 30}, {"full", 80 << 20}} {
+	}{{"deaf", 0}, {"with room", 8 << 30}, {"full", 48 << 20}} {
 		b.Run(relays.name, func(b *testing.B) {
+			if b.N == 1 {
+				return // That is only the first trial.
+			}
 			for len(heads) < b.N {
 				h := must.Get(logs.Open(sim.Sign(1 + random.Int64N(9e8)).Note))
 				heads = append(heads, Judged{Head: h, Bridge: &mirror.Bridge{From: h.Tree(), To: sim.Tree(1e9), Proof: sim.Proof(h.Size(), 1e9)}})
 			}
-			home := holdersOnDisks(b, config, relays.budget)["auditor-0"]
-			before, beat := must.Get(procstat.Read(os.Getpid())).CPU, time.NewTicker(10*time.Millisecond)
+			holders := holdersOnDisks(b, config, relays.budget)
+			before, beat := must.Get(procstat.Read(os.Getpid())).CPU, time.NewTicker(20*time.Millisecond)
 			b.ReportAllocs()
 			b.ResetTimer()
-			for batch := range slices.Chunk(heads[:b.N], 50) {
-				if <-beat.C; home.Keep(b.Context(), batch)[0].Outcome != Deposited {
+			for i, batch := range slices.Collect(slices.Chunk(heads[:b.N], 50)) {
+				<-beat.C
+				if holders[fmt.Sprint("auditor-", i%Copies)].Keep(b.Context(), batch)[0].Outcome != Deposited {
 					b.Fatal("a head has too few copies")
 				}
 			}
