@@ -37,6 +37,8 @@ type found struct {
 	Records []replica.Record
 	// Sure is set if the node had all its copies before it looked.
 	Sure bool
+	// Empty has the shards that the node promises.
+	Empty shardSet `cbor:",omitzero"`
 }
 
 func (k *Holder) search(s search) found {
@@ -50,17 +52,21 @@ func (k *Holder) search(s search) found {
 }
 
 func (k *Holder) serveFind(_ context.Context, _ string, s search) (found, error) {
-	return k.search(s), nil
+	answer, l := k.search(s), k.layout()
+	if answer.Sure && l.isAuditor(k.env.Self) {
+		answer.Empty = k.promiseEmpty(l)
+	}
+	return answer, nil
 }
 
 // Find returns the first copies of one size after a key, wherever they are kept. Any auditor may
-// have stood in for the homes, so all are asked. The list is complete unless the nodes that
-// cannot tell are enough to have made a receipt among themselves, as beyond a partition.
+// have stood in for the homes, so all are asked that have not promised otherwise. The list is complete unless
+// the nodes that cannot tell are enough to have made a receipt among themselves, as beyond a partition.
 func (k *Holder) Find(ctx context.Context, log head.LogID, size int64, after feed.Key) (copies []feed.Entry, complete bool) {
-	l, s := k.layout(), search{Log: log, Size: size, After: after}
-	copies, unsure := k.ask(ctx, l.auditors(), s)
+	l, s, shard := k.layout(), search{Log: log, Size: size, After: after}, SpotOf(log, size).Shard()
+	copies, unsure := k.ask(ctx, k.promises.spare(l.auditors(), shard), s)
 	if unsure > 0 {
-		atRelays, unsureRelays := k.ask(peer.Brief(ctx), l.Shards(directory.Relay)[SpotOf(log, size).Shard()].Present, s)
+		atRelays, unsureRelays := k.ask(peer.Brief(ctx), l.Shards(directory.Relay)[shard].Present, s)
 		copies, unsure = append(copies, atRelays...), unsure+unsureRelays
 	}
 	// Of two copies, the one with a bridge is longer.
@@ -101,13 +107,16 @@ func (k *Holder) ask(ctx context.Context, names []string, s search) (copies []fe
 
 // askOne believes a relay only as far as its records verify.
 func (k *Holder) askOne(ctx context.Context, name string, s search) found {
-	l := k.layout()
+	l, asked := k.layout(), time.Now()
 	answer, err := find.Call(ctx, k.env.Net, name, s)
 	if err != nil {
 		if !errors.Is(err, peer.ErrRefused) && !errors.Is(err, context.Canceled) {
 			k.peers.fail(name, !l.isAuditor(name))
 		}
 		return found{}
+	}
+	if l.isAuditor(name) {
+		k.promises.note(name, promise{answer.Empty, asked})
 	}
 	if l.isAuditor(name) && !slices.ContainsFunc(answer.Records, func(r replica.Record) bool { return len(r.Key) != keySize || len(r.Value) < timeSize }) {
 		return answer

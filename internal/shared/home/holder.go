@@ -90,6 +90,7 @@ type Holder struct {
 	hasServed atomic.Bool
 
 	peers     peers
+	promises  promises
 	outbox    outbox
 	handover  handover
 	reviewing sync.Mutex
@@ -114,6 +115,10 @@ func NewHolder(env host.Env) *Holder {
 	}
 	k.under, k.since = k.layout(), time.Now()
 	k.firstDuty = k.under.duty
+	k.promises.given = map[string]promise{}
+	if k.under.isAuditor(env.Self) {
+		k.promises.renew(k.under.far()) // The last run may have.
+	}
 	k.state.Store(&state{})
 	k.handover.moved, k.outbox.filled = clock.NewSignal(), clock.NewSignal()
 	k.lastRan = time.Unix(readNote[mark](env.Store, markKey).Time, 0)
@@ -175,6 +180,9 @@ func (k *Holder) review() {
 	k.locked(func() {
 		if s.duty = k.under.duty; founder && k.under.duty == k.firstDuty {
 			k.replica.Found()
+		}
+		for shard := range k.disk.empty {
+			k.disk.empty[shard].Store(k.replica.IsEmpty(byte(shard)))
 		}
 		var silent []string
 		for _, shard := range k.under.own {

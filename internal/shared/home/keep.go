@@ -24,6 +24,8 @@ type push struct {
 	Records []replica.Record
 	// Known has the digests, end to end, of records that the holder need only confirm.
 	Known []byte `cbor:",omitempty"`
+	// Shards are those of the heads whose receipts wait for the answer.
+	Shards []byte `cbor:",omitempty"`
 	// Repeats is set if the holder may have some already, and Unhurried if no receipt waits for its sync.
 	Repeats, Unhurried bool `cbor:",omitempty"`
 	// InBulk is set if the sender is going to put the proven heads in segments.
@@ -97,6 +99,7 @@ func (k *Holder) Keep(ctx context.Context, heads []Judged) []Kept {
 	}
 	errands := k.deposit(ctx, l, k.newErrands(l, heads, kept))
 	k.keepAtAuditors(ctx, l, errands)
+	k.countOwnCopies(ctx, l, errands)
 	k.spread(ctx, l, slices.DeleteFunc(slices.Clone(errands), l.isSafe), directory.Relay, func(e *errand) int {
 		return max(l.relaysFor(len(l.withRole(directory.Auditor, e.took))), 1)
 	})
@@ -191,6 +194,17 @@ func (k *Holder) keepAtAuditors(ctx context.Context, l *layout, errands []*erran
 	})
 }
 
+// countOwnCopies waits out this auditor's promises, unless the others' copies suffice.
+func (k *Holder) countOwnCopies(ctx context.Context, l *layout, errands []*errand) {
+	var shards []byte
+	for _, e := range errands {
+		if len(l.withRole(directory.Auditor, e.took)) <= Copies {
+			shards = append(shards, e.Key[0])
+		}
+	}
+	_ = k.promises.outlast(context.WithoutCancel(ctx), shards) // It fails only if its context ends.
+}
+
 // spread pushes each record to the first nodes of a role that take it, until it is at as many as it wants.
 func (k *Holder) spread(ctx context.Context, l *layout, errands []*errand, role directory.Role, wants func(*errand) int) {
 	if role == directory.Relay {
@@ -266,6 +280,7 @@ func (k *Holder) deliver(ctx context.Context, l *layout, to string, errands []*e
 		var p push
 		var whole, known []*errand
 		for _, e := range errands {
+			p.Shards = append(p.Shards, e.Key[0])
 			if byDigest && e.remembered {
 				p.Known, known = append(p.Known, e.digest[:]...), append(known, e)
 			} else {
@@ -376,7 +391,7 @@ func (k *Holder) serveKeep(ctx context.Context, from string, p push) (short shor
 	if short.Unknown = k.unknown(p.Known); !p.Unhurried {
 		k.sync()
 	}
-	return short, nil
+	return short, k.promises.outlast(ctx, p.Shards)
 }
 
 func (k *Holder) unknown(digests []byte) (places []int) {

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"iter"
 	"slices"
+	"sync"
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/peer"
@@ -106,6 +107,7 @@ type layout struct {
 	fellows map[string]bool
 	// roster changes with the auditors' shards, and duty with whatever may give a node other records.
 	roster, duty uint64
+	far          func() shardSet
 	// labels has zones, operators or both, if there are enough of them to lose one.
 	labels []func(directory.Node) string
 }
@@ -114,6 +116,7 @@ func newLayout(d *directory.Directory, self string) *layout {
 	l := &layout{Directory: d, fellows: map[string]bool{}, edition: replica.Edition{
 		Serial: d.Serial(), Holders: new(placement.Table), Auditors: map[string]bool{}, Liars: d.Sizing().F, LeavingLiars: d.LeavingLiars(),
 	}}
+	l.far = sync.OnceValue(func() shardSet { return l.farShards(self) })
 	auditors, relays := d.Shards(directory.Auditor), d.Shards(directory.Relay)
 	for i := range l.edition.Holders {
 		both := &l.edition.Holders[i]

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math"
 	"slices"
+	"sync/atomic"
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/clock"
@@ -11,6 +12,7 @@ import (
 	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/shared/entry"
 	"keelstone.example/treepollen/internal/shared/feed"
+	"keelstone.example/treepollen/internal/shared/placement"
 	"keelstone.example/treepollen/internal/shared/replica"
 )
 
@@ -36,6 +38,8 @@ var shardsKey = noteKey("shards")
 type disk struct {
 	store           kv.Store
 	written, synced uint64
+	// empty is set only for shards that have no record. A look-up reads it without the lock.
+	empty [placement.Shards]atomic.Bool
 }
 
 func (d *disk) Get(key []byte) ([]byte, bool) { return d.store.Get(kv.Key(kv.SpaceHome, key)) }
@@ -53,6 +57,7 @@ func (d *disk) ScanListings(lo []byte, visit func(key, value []byte) bool) {
 func (d *disk) Write(records, listings []replica.Record) {
 	var b kv.Batch
 	for _, r := range records {
+		d.empty[r.Key[0]].Store(false)
 		b.Set(kv.Key(kv.SpaceHome, r.Key), r.Value)
 	}
 	for _, l := range listings {

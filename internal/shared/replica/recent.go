@@ -97,6 +97,11 @@ func (r *Replica) renewStems(key []byte) {
 	}
 }
 
+// IsEmpty is true only if a shard has no record.
+func (r *Replica) IsEmpty(shard byte) bool {
+	return !r.shards[shard].unread && r.shards[shard].whole.count == 0
+}
+
 // MayHave is false only if no record has the stem of a key.
 func (r *Replica) MayHave(key []byte) bool {
 	if len(key) < 2 {
