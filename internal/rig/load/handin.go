@@ -133,17 +133,18 @@ func (c *Clients) send(a *attempt, h *handIn, wait time.Duration) error {
 	if neverSent(err) {
 		return err
 	}
-	taken, followed := 0, []int(nil)
+	taken, followed, proven := 0, []int(nil), a.withProofs()
 	for i, result := range a.results {
 		if result.Status == record.Durable && h.relay.Malicious == nil && follows(h.heads[i]) && (h.staged || h.due.Before(c.end())) {
 			c.config.Acknowledged(h.heads[i])
 			followed = append(followed, i)
 		}
-		if result.Status == record.Durable || result.Reason == record.HeadRate {
+		// A proof can come with "retry", and lets its head go all the same.
+		if result.Status == record.Durable || result.Reason == record.HeadRate || proven>>i&1 != 0 {
 			taken++
 		}
 	}
-	c.followTicket(*h, answer.Ticket, taken, proofs, followed, a.withProofs())
+	c.followTicket(*h, answer.Ticket, taken, proofs, followed, proven)
 	return err
 }
 
