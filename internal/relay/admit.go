@@ -135,7 +135,14 @@ func (r *Relay) makeDurable(ctx context.Context, v *visit) (taken []bool) {
 			v.results[h.index].Status = api.Retry
 		}
 	} else if lacking := r.unconfirmed(ctx, visitor.Of(v.Client), round, v.doubtful); len(lacking) > 0 {
-		lacking = slices.DeleteFunc(lacking, func(c climber) bool { return r.putsOff(v, c.index) })
+		tries := r.lodging.isWorthTrying()
+		lacking = slices.DeleteFunc(lacking, func(c climber) bool {
+			if !tries && !c.urgent {
+				v.results[c.index].Status = api.Retry
+				return true
+			}
+			return r.putsOff(v, c.index)
+		})
 		r.sendUp(ctx, v.HandIn, lacking, nil, v.ready)
 		v.climbers = append(v.climbers, lacking...)
 	}

@@ -4,7 +4,10 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/fair"
@@ -21,6 +24,8 @@ const (
 	// A receipt is remembered for receiptEpochs at least, or maxReceipts: many seconds of a whole core.
 	receiptEpochs = 5
 	maxReceipts   = 200_000
+	// While seals fail, public heads try one in each probeEvery, after probesAtOnce.
+	probeEvery, probesAtOnce = 2 * time.Second, 4
 )
 
 type place = fair.Place[visitor.ID]
@@ -38,6 +43,9 @@ type lodging struct {
 	custody sealer
 	public  knowledge
 	parking *parking
+	// failing is set while the last seal has failed.
+	failing atomic.Bool
+	probes  *rate.Limiter
 
 	mu                sync.Mutex
 	sealing, counting *fair.Bound[visitor.ID]
@@ -58,6 +66,7 @@ func newLodging(public knowledge, parking *parking, connectionMemory int) *lodgi
 	return &lodging{
 		public: public, parking: parking, sealing: fair.NewBound[visitor.ID](connectionMemory / sealingShare),
 		counting: fair.NewBound[visitor.ID](connectionMemory / sealingShare), newer: map[head.ID]struct{}{}, newerSince: time.Now(),
+		probes: rate.NewLimiter(rate.Every(probeEvery), probesAtOnce),
 	}
 }
 
@@ -65,6 +74,10 @@ func newLodging(public knowledge, parking *parking, connectionMemory int) *lodgi
 func (l *lodging) admits(s *stay) bool {
 	return l.parking.admits(s.head.LogID(), s.urgent, l.custody.Room()) && l.custody.Admits(s.head.LogID(), s.urgent)
 }
+
+// isWorthTrying reports whether to seal a hand-in's public heads. They are 99 of 100, and auditors have them
+// already. If all went on into custody and the mix with "retry", a relay that is cut off would bury its forks.
+func (l *lodging) isWorthTrying() bool { return !l.failing.Load() || l.probes.Allow() }
 
 // seal makes heads durable, if not too many wait for custodians, and marks those.
 func (l *lodging) seal(ctx context.Context, client visitor.ID, stays []*stay) {
@@ -81,6 +94,9 @@ func (l *lodging) seal(ctx context.Context, client visitor.ID, stays []*stay) {
 	})
 	l.mu.Unlock()
 	sealed := len(heads) > 0 && l.custody.Seal(ctx, heads) == nil
+	if len(heads) > 0 && ctx.Err() == nil {
+		l.failing.Store(!sealed)
+	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, s := range stays {
