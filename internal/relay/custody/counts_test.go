@@ -2,6 +2,7 @@ package custody
 
 import (
 	"context"
+	"flag"
 	"fmt"
 	"maps"
 	"os"
@@ -18,6 +19,9 @@ import (
 	"keelstone.example/treepollen/internal/shared/directory"
 )
 
+// With the target's 400, the test takes 8 GB of memory.
+var slowRelays = flag.Int("slow-relays", 60, "the size of the network in which all relays are slow in turn")
+
 // distant is a relay's network in three zones that are 80 ms apart. It counts calls by their purpose.
 type distant struct {
 	peer.Network
@@ -29,6 +33,8 @@ type bill struct {
 	mu           sync.Mutex
 	calls        map[string]int
 	bytes, syncs atomic.Int64
+	// resealed is the bytes of epochs' parcels that are not empty.
+	resealed atomic.Int64
 }
 
 func purposeOf(method string, request []byte) string {
@@ -45,9 +51,13 @@ func purposeOf(method string, request []byte) string {
 }
 
 func (n distant) Call(ctx context.Context, to, method string, request []byte) ([]byte, error) {
+	purpose := purposeOf(method, request)
 	n.bill.mu.Lock()
-	n.bill.calls[purposeOf(method, request)]++
+	n.bill.calls[purpose]++
 	n.bill.mu.Unlock()
+	if purpose == "an epoch's parcel" && len(request) > 2*minContents {
+		n.bill.resealed.Add(int64(len(request)))
+	}
 	here, _ := n.env.Directory.Get().Node(n.env.Self)
 	there, _ := n.env.Directory.Get().Node(to)
 	var trip time.Duration
@@ -61,12 +71,11 @@ func (n distant) Call(ctx context.Context, to, method string, request []byte) ([
 	return reply, err
 }
 
-// TestCustodyOfFourHundredRelaysStaysUnderItsCeilings prints the table in journal/custody-calls.md.
-func TestCustodyOfFourHundredRelaysStaysUnderItsCeilings(t *testing.T) {
+// inThreeZones runs a long test's story.
+func inThreeZones(t *testing.T, relays int, story func(w *world, names []string, b *bill)) {
 	if os.Getenv("TREEPOLLEN_LONG") != "1" {
 		t.Skip("set TREEPOLLEN_LONG=1")
 	}
-	const relays, warmUp, span = 400, 6 * time.Second, 8 * time.Second
 	simulateSome(t, relays, 0, shortLease, func(w *world) {
 		b := &bill{calls: map[string]int{}}
 		w.Amend(func(spec *directory.Spec) {
@@ -75,13 +84,22 @@ func TestCustodyOfFourHundredRelaysStaysUnderItsCeilings(t *testing.T) {
 				spec.Nodes[i].Zone = fmt.Sprint("zone-", i%3)
 			}
 		})
+		names := namesOf(w.Directory().Relays())
 		w.configure = func(env *host.Env) {
 			env.Store, env.Net = countingDisk{env.Store, &b.syncs}, distant{env.Net, *env, b}
 		}
-		names, heads := namesOf(w.Directory().Relays()), w.newHeads(4096)
 		w.start(names...)
-		w.settle(heads)
 		time.Sleep(shortLease)
+		story(w, names, b)
+	})
+}
+
+// TestCustodyOfFourHundredRelaysStaysUnderItsCeilings prints the table in journal/custody-calls.md.
+func TestCustodyOfFourHundredRelaysStaysUnderItsCeilings(t *testing.T) {
+	const relays, warmUp, span = 400, 6 * time.Second, 8 * time.Second
+	inThreeZones(t, relays, func(w *world, names []string, b *bill) {
+		heads := w.newHeads(4096)
+		w.settle(heads)
 		for _, c := range []struct {
 			name string
 			// rate is the hand-ins that are sealed, and the others are ceilings for a relay. All are for a second.
@@ -125,6 +143,52 @@ func TestCustodyOfFourHundredRelaysStaysUnderItsCeilings(t *testing.T) {
 					t.Errorf("%s: half took %v, and the worst %v", c.name, half, worst)
 				}
 			}
+		}
+	})
+}
+
+// K700: all relays have backlogs, no receipt comes, and a third of them are slow, in turn.
+func TestANetworkSendsLittleMoreWhenItsCustodiansAreSlow(t *testing.T) {
+	const rate, calm, slow = 2, 24 * time.Second, 42 * time.Second
+	inThreeZones(t, *slowRelays, func(w *world, names []string, b *bill) {
+		var isSlow atomic.Bool
+		delay := inTurn(6*time.Second, 7*time.Second)
+		for place, name := range names {
+			vault := w.relay(name).vault
+			dawdle := func(ctx context.Context) {
+				if isSlow.Load() {
+					clock.Sleep(ctx, delay(place))
+				}
+			}
+			Store.Handle(vault.env.Mux, func(ctx context.Context, from string, request StoreRequest) (StoreReply, error) {
+				dawdle(ctx)
+				return vault.serveStore(ctx, from, request)
+			})
+			Lease.Handle(vault.env.Mux, func(ctx context.Context, from string, request LeaseRequest) (LeaseReply, error) {
+				dawdle(ctx)
+				return vault.serveLease(ctx, from, request)
+			})
+		}
+		time.AfterFunc(calm, func() { isSlow.Store(true) })
+		heads := w.newHeads(1000, bulky[:500])
+		var loads sync.WaitGroup
+		var handIns, failed atomic.Int64
+		for rank, name := range names {
+			loads.Go(func() {
+				handIns.Add(int64(len(arrivals(uint64(rank), rate, calm+slow, func(n int) {
+					if w.relay(name).Seal(w.t.Context(), heads[3*n:][:3]) != nil {
+						failed.Add(1)
+					}
+				}))))
+			})
+		}
+		loads.Wait()
+		isSlow.Store(false)
+		time.Sleep(2 * shortLease)
+		times := float64(b.resealed.Load()) / float64(handIns.Load()) / float64(3*entrySize(heads[0].Bytes())*w.sizes().Custodians)
+		t.Logf("each head was resealed %.1f times, and %d of %d seals failed", times, failed.Load(), handIns.Load())
+		if times > 4 || w.reveals.Load() > 0 {
+			t.Errorf("want at most 4 times, and heirs asked for shares %d times", w.reveals.Load())
 		}
 	})
 }

@@ -8,6 +8,7 @@
 // parcel, encrypts that under the epoch's key, and gives it to its custodians. Once
 // an epoch it shares a new key among its key holders, seals the heads that are
 // still unsafe into new parcels, and only then frees the old parcels and keys.
+// Shares and parcels carry the renewals of its lease, which say what is freed.
 //
 // As a custodian or key holder it keeps parcels and shares until their owner frees
 // them by name, and answers each lease with the names of all that it holds. So an

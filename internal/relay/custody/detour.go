@@ -6,8 +6,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"slices"
-	"sync"
-	"sync/atomic"
 
 	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/shared/directory"
@@ -103,20 +101,15 @@ func (p *pursuit) hearsByDetour(ctx context.Context) bool {
 
 	d := p.env.Directory.Get()
 	ways := slices.DeleteFunc(slices.Clone(d.After(p.account.name, directory.Relay)), func(n directory.Node) bool { return n.Name == p.env.Self })
-	var heard atomic.Bool
-	var asking sync.WaitGroup
-	for _, way := range firstOf(ways, sizesOf(d).Copies) {
-		asking.Go(func() {
-			reply, err := call(peer.Brief(ctx), p.env, p.probeTimeout(), Detour, way.Name, request)
-			if err == nil && owner.Signed(reply.message(request), reply.Signature) {
-				p.release(p.account, reply.Free)
-				heard.Store(true)
-				p.mu.Lock()
-				defer p.mu.Unlock()
-				p.noteWork(p.account)
-			}
-		})
-	}
-	asking.Wait()
-	return heard.Load()
+	heard := false
+	callEach(peer.Brief(ctx), p.env, p.probeTimeout(), Detour, namesOf(firstOf(ways, sizesOf(d).Copies)), request, func(_ string, reply DetourReply, err error) {
+		if err == nil && owner.Signed(reply.message(request), reply.Signature) {
+			heard = true
+			p.release(p.account, reply.Free)
+			p.mu.Lock()
+			defer p.mu.Unlock()
+			p.noteWork(p.account)
+		}
+	})
+	return heard
 }

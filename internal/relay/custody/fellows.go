@@ -4,7 +4,6 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"keelstone.example/treepollen/internal/machine/clock"
@@ -67,19 +66,12 @@ func (v *vault) askFellows(ctx context.Context, t tenant, ahead map[string]bool,
 	}
 	v.mu.Unlock()
 	answers := map[string]bool{}
-	var mu sync.Mutex
-	var asking sync.WaitGroup
-	for _, fellow := range namesOf(Custodians(v.env.Directory.Get(), t.name)) {
-		asking.Go(func() {
-			reply, err := call(peer.Brief(ctx), v.env, fellowTimeout, Compare, fellow, request)
-			mu.Lock()
-			defer mu.Unlock()
-			if err == nil && fellow != v.env.Self {
-				answers[fellow] = reply.Lacking
-			}
-		})
-	}
-	asking.Wait()
+	fellows := namesOf(Custodians(v.env.Directory.Get(), t.name))
+	callEach(peer.Brief(ctx), v.env, fellowTimeout, Compare, fellows, request, func(fellow string, reply CompareReply, err error) {
+		if err == nil && fellow != v.env.Self {
+			answers[fellow] = reply.Lacking
+		}
+	})
 	if long && len(answers) > 0 {
 		clear(ahead)
 	}

@@ -263,21 +263,16 @@ func (p *pursuit) isConnected(ctx context.Context) bool {
 	return len(auditors) == 0 || p.anyAnswers(ctx, auditors, 2*p.probeTimeout())
 }
 
-func (p *pursuit) anyAnswers(ctx context.Context, names []string, limit time.Duration) bool {
+func (p *pursuit) anyAnswers(ctx context.Context, names []string, limit time.Duration) (answered bool) {
 	ctx, done := context.WithCancel(peer.Brief(ctx))
 	defer done()
-	var answered atomic.Bool
-	var probing sync.WaitGroup
-	for _, name := range names {
-		probing.Go(func() {
-			if _, err := call(ctx, p.env, limit, Probe, name, Empty{}); err == nil {
-				answered.Store(true)
-				done()
-			}
-		})
-	}
-	probing.Wait()
-	return answered.Load()
+	callEach(ctx, p.env, limit, Probe, names, Empty{}, func(_ string, _ Empty, err error) {
+		if err == nil {
+			answered = true
+			done()
+		}
+	})
+	return answered
 }
 
 // probeTimeout starts short, for exposure time, and grows in case the network is only slow.

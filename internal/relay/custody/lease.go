@@ -4,7 +4,6 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"keelstone.example/treepollen/internal/machine/clock"
@@ -145,13 +144,9 @@ func (o *owner) takeLeave(ctx context.Context) {
 	o.mu.Lock()
 	custodians := slices.Collect(maps.Keys(o.links))
 	o.mu.Unlock()
-	var asking sync.WaitGroup
-	for _, name := range custodians {
-		asking.Go(func() { // One that does not hear it counts the usual lease.
-			_, _ = call(context.WithoutCancel(ctx), o.env, leaveTimeout, Lease, name, LeaseRequest{Owner: ownerKeyOf(o.env.Key), Leaving: true, Stalled: true})
-		})
-	}
-	asking.Wait()
+	request := LeaseRequest{Owner: ownerKeyOf(o.env.Key), Leaving: true, Stalled: true}
+	// One that does not hear it counts the usual lease.
+	callEach(context.WithoutCancel(ctx), o.env, leaveTimeout, Lease, custodians, request, func(string, LeaseReply, error) {})
 }
 
 // strikeMissing stops counting the copies and shares that a relay confirmed before it

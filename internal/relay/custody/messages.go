@@ -2,6 +2,7 @@ package custody
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"keelstone.example/treepollen/internal/machine/host"
@@ -188,6 +189,23 @@ func call[Request, Reply any](ctx context.Context, env host.Env, limit time.Dura
 		return method.Call(ctx, loopback{env.Mux}, to, request)
 	}
 	return method.Call(ctx, env.Net, to, request)
+}
+
+// callEach makes one call to each of the nodes at once, and gives take their outcomes one by one.
+func callEach[Request, Reply any](ctx context.Context, env host.Env, limit time.Duration,
+	method peer.Method[Request, Reply], nodes []string, request Request, take func(from string, reply Reply, err error),
+) {
+	var mu sync.Mutex
+	var calls sync.WaitGroup
+	for _, name := range nodes {
+		calls.Go(func() {
+			reply, err := call(ctx, env, limit, method, name, request)
+			mu.Lock()
+			defer mu.Unlock()
+			take(name, reply, err)
+		})
+	}
+	calls.Wait()
 }
 
 type loopback struct{ mux *peer.Mux }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"keelstone.example/treepollen/internal/machine/clock"
@@ -170,24 +169,17 @@ func (p *pursuit) askForShares(ctx context.Context, holders []string) {
 	if p.isListed(p.account.tenant) {
 		request.Lapsed = time.Since(p.firstAskedAt)
 	}
-	var mu sync.Mutex
-	var asking sync.WaitGroup
-	for _, name := range holders {
-		asking.Go(func() {
-			reply, err := call(ctx, p.env, p.probeTimeout(), Reveal, name, request) // The next round asks again.
-			mu.Lock()
-			defer mu.Unlock()
-			delete(p.undecided, name)
-			if _, listed := relayNamed(p.env.Directory.Get(), name); listed && (err != nil || reply.Undecided) {
-				p.undecided[name] = true
-			}
-			if reply.Holds && !slices.Contains(p.far, name) {
-				p.far = append(p.far, name)
-			}
-			if p.add(firstOf(reply.Shares, len(request.Keys))); len(p.missing) == 0 {
-				done()
-			}
-		})
-	}
-	asking.Wait()
+	callEach(ctx, p.env, p.probeTimeout(), Reveal, holders, request, func(name string, reply RevealReply, err error) {
+		delete(p.undecided, name)
+		if _, listed := relayNamed(p.env.Directory.Get(), name); listed && (err != nil || reply.Undecided) {
+			p.undecided[name] = true // The next round asks again.
+		}
+		if reply.Holds && !slices.Contains(p.far, name) {
+			p.far = append(p.far, name)
+		}
+		p.add(firstOf(reply.Shares, len(request.Keys)))
+		if len(p.missing) == 0 {
+			done()
+		}
+	})
 }
