@@ -909,3 +909,104 @@ From there to its receipt takes 632ms: hop_source 7%, hop_carrier 64%, hop_exit 
 ## Before the road's redesign: a split, a power cut and 1,000 nodes
 
 The questions for 99 four-core machines: where does a cold hand-in's time go now, in real profiles of quiet relays and auditors? Are forks out 10 s after a zone returns, and after all nodes lose their power? And does the median node cost a quarter more among 1,000 nodes than among 480?
+
+The product is 8c79a3ea. The six busiest relays use one core each. Hosts took 2 to 3% of the median machine's time, and half of the worst one's. Each row is one run.
+
+| Run | In 2 s | Forks: half, last | CPU for a hand-in | The median relay; auditor | The checker |
+|---|---|---|---|---|---|
+| `cold`, 11,000 a second | all | 1.40, 3.28 s | 6.29 ms, 15.0 frames | 10%; 33% of a core | passes |
+| `mature`, 11,000 | all | 1.50, 2.61 s | 2.48 ms, 4.7 frames | 3%; 14% | passes |
+| `thousand`: 900 relays and 100 auditors at 25,000 | all but one | 1.46, 2.93 s | 2.05 ms, 3.6 frames | 3%; 16% | passes |
+| `power-cut`: all nodes, for 5 s | all again 15 s after the power | last 4.5 s after being ready, and 6.4 s later on | | | The promises hold. It fails the run, since four forks came while no relay ran. |
+| `partition`: a zone, for two minutes | 76 to 90% meanwhile; **10% in the ten seconds after the heal** | **16 over 10 s after the heal, the last 71 s** | 6.6 ms | | The promises hold. **It fails** those forks, two relays' roll calls, and 0.33% that were never acknowledged. |
+
+1. **A cold hand-in is mostly frames.** Of 165,000 a second, 83,000 were the road's, for 25,000 heads. Custody's parcels took 23,000, and the checker's own look-ups 19,000. A quarter of a quiet relay's time went into verifying new pages.
+2. **A thousand nodes cost each about what 480 do.** Relays up to the 90% took 3.1% of a core against 3.3, and auditors 16.2 against 13.1.
+3. **A zone that was cut off turned cold.** Its relays could not confirm the copies of public heads, so they sealed and mixed every one, and then said `retry`. After two minutes they held 330,000 in backlogs and a million spare ones. Forks waited behind those, and at the heal all machines were full for ten seconds.
+   A public head gains nothing by that, since auditors have it. While seals fail, only one hand-in in two seconds now tries. In the simulation a cut-off relay mixed all of 2,400 such heads before, and now under a fifth.
+   Not sealing them at all was the first idea. It would break the rule that a public head without copies is sealed, and a test of it.
+4. **After the power cut, quiet relays were too patient.** Two forks that a liar had swallowed were repeated only after 5 s, one of them half a minute after all was calm.
+
+### Cold
+
+```
+                       half    90%   last           limit
+  exposure of a fork   1.4s  1.86s  3.28s  810ms to 1.14s
+     acknowledgement  303ms  477ms  1.67s           161ms
+The slowest 1% of acknowledgements took over 770ms. 0 of 660581 hand-ins got none.
+The limits: half a round of 657ms, or all of it, and 6 round trips of 80.3ms; 2 round trips.
+
+  from a fork's hand-in until  forks   half    90%   last
+           its relay answered     58  377ms  412ms  868ms
+    held by the first auditor     58  1.01s  1.58s  3.14s
+              by half of them     58   1.1s  1.65s  3.22s
+                       by 90%     58  1.17s  1.69s  3.26s
+                  by the last     58  1.23s  1.72s  3.28s
+  proven by the first auditor     44  1.06s  1.52s  1.95s
+              by half of them     44  1.13s  1.64s  2.03s
+                       by 90%     44  1.18s  1.74s  2.07s
+                  by the last     44   1.4s  1.84s  2.33s
+
+  offers that liars swallowed  forks  held by the first auditor: half    90%   last
+                            0     55                            982ms  1.44s  1.79s
+                            1      2                            1.73s  1.78s  1.78s
+                            2      1                            3.14s  3.14s  3.14s
+
+        phase  a second    mean  typical     90%  slowest 1%  nodes' means: half     90%    last          at
+      hand_in     11278   157ms    148ms   322ms       488ms               195ms   213ms   233ms   relay-347
+      look_up     10645   289µs   51.7µs   154µs      4.39ms              96.4µs   383µs  4.86ms   relay-345
+   check_wait     10688  6.14ms   12.3µs  7.95ms       159ms              24.3µs  55.8µs  31.2ms    relay-10
+        check     10688   146µs   84.7µs   245µs      1.34ms               109µs   168µs  1.14ms   relay-313
+      custody      9159   191ms    175ms   341ms       485ms               223ms   235ms   260ms    relay-43
+       copies       344  27.5ms   21.4µs  96.9ms       215ms              18.9ms  37.6ms   102ms   relay-123
+        offer     24830   553ms    545ms   890ms       997ms               543ms   575ms   643ms    relay-97
+        round     25364   535ms    531ms   875ms       990ms               535ms   564ms   618ms    relay-97
+         trip     25330   953ms    965ms   1.41s       2.33s               924ms   974ms   1.02s     relay-2
+   hop_source     26487  30.5ms    4.7ms  61.3ms       461ms              1.06ms  5.05ms  80.7ms     relay-2
+  hop_carrier     22849  67.9ms   44.3ms  87.9ms       348ms              45.6ms  51.9ms   1.35s     relay-2
+     hop_exit     32605  74.6ms   47.3ms   140ms       198ms              63.1ms  86.8ms   346ms    relay-38
+    hop_entry     33958  24.1ms   14.6ms  48.6ms       111ms                23ms  27.9ms  41.1ms  auditor-31
+     hop_home     33911   323ms    333ms   470ms       532ms               319ms   344ms   358ms  auditor-66
+          log     22948  10.1ms    5.1ms  22.5ms      84.2ms              8.03ms  16.6ms  30.7ms  auditor-31
+        store       909   104ms   92.1ms   145ms       279ms               100ms   123ms   136ms  auditor-66
+     evidence       452   630ms    690ms   1.06s       1.47s               628ms   673ms   810ms   relay-358
+         send    179478  32.3µs     11µs  39.6µs       233µs              28.1µs  51.6µs   207µs   relay-151
+         sync     11472  1.38ms    595µs  2.56ms      15.1ms               937µs   2.5ms  13.7ms    relay-43
+Heads that ended at the door: 55.8%
+
+  % of their cores' time  nodes  computing  kernel  run queue  idle  in writes to peers  in syncs
+    relays up to the 90%    342        6.9     2.6       12.7  77.7                 0.7       2.6
+              the others     38       18.7     6.1       32.8  42.3                 2.2       7.1
+                 relay-1      1       72.5    20.3      118.3   0.0                 8.2      16.4
+  auditors up to the 90%     72       24.5     8.6       20.4  46.5                 2.8       4.7
+              the others      8       30.6    11.4       31.1  26.8                 5.2      11.9
+              auditor-27      1       32.7    10.8       13.5  43.0                 2.9       5.3
+  (The run queue adds up a node's threads. The last two columns overlap the others.)
+A hand-in at its relay takes 157ms: look_up 0%, check_wait 4%, check 0%, custody 98%, copies 1%, the rest 0%
+```
+
+### The partition
+
+```
+  until  offered/s  in 1 s %  in 2 s %  worst fork  requests/s  at the door  offers/s  receipts/s  backlog    spare  round    trip  frames/s
+    10s      11004    100.00    100.00       14.5s       11245        99.3%        70         291      207        0  514ms   769ms     44260
+    20s      10962     74.18     76.14       8.43s       11808        79.6%      3851        1260    54583      137  862ms   1.46s     84520
+    30s      11027     73.13     76.65     1m30.1s       15469        80.1%      8422        1900   200592    24096  2.24s   1.15s    150364
+    40s      11062     74.68     81.12       22.8s       15071        80.5%      3474         474   273366    86548  568ms   780ms    132035
+    50s      10980     74.92     85.16       2.86s       15149        80.1%      1778         453   320491   180957  532ms   789ms    127032
+   1m0s      11023     75.74     89.04       11.9s       15495        80.5%      1680         483   329689   307468  505ms   779ms    116439
+  1m10s      11032     76.00     88.76       2.08s       15307        81.5%      1540         449   329477   436635  537ms   828ms    110769
+  1m20s      10980     76.52     87.89       3.23s       15141        82.0%      1374         486   329769   556682  529ms   869ms    110178
+  1m30s      10999     76.39     88.64       10.3s       15104        82.3%      1337         439   329618   678087  512ms   751ms     95074
+  1m40s      11020     76.38     89.37       2.01s       15451        82.0%      1176         508   329488   780074  497ms   793ms     84201
+  1m50s      11045     76.34     89.81        3.1s       15186        82.7%      1068         456   329720   877242  518ms   804ms     83310
+   2m0s      11015     76.79     88.63       2.59s       15192        82.8%      1163         495   329679   974715  546ms   807ms     79593
+  2m10s      11051     75.65     86.16       3.02s       15021        82.7%       957         454   319562  1014038  509ms   786ms     78192
+  2m20s      10951      6.78     10.14       14.1s        6764        49.2%      7406        4211   306445   911453  1.45s  1m5.8s    136523
+  2m30s      10961     51.33     58.69       3.93s       21968        92.6%     34000       25065   144141   963076  1.54s   19.6s    233934
+  2m40s      11053     83.31     86.82       2.42s       15909        95.8%     36880       37654    52468   701241  1.51s   8.82s    189556
+```
+
+## The waist, and a cold peak
+
+The questions for 105 machines: how many frames and cores do the new road, segments and custody save at full size? Do sixteen carriers of one core hold at a cold 44,000 a second? And does a cold network come back by itself after two minutes at 110,000?
