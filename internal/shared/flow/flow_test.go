@@ -163,3 +163,41 @@ func TestABurstStaysInTheBacklogHoweverMuchCreditTheFirstHopGives(t *testing.T) 
 		t.Errorf("%d heads are on the road", s.Len())
 	}
 }
+
+func TestTheSlowTripsOfAFullRoadAreForgotten(t *testing.T) {
+	const least, most, slowTrip = 12, 240, 100
+	s := NewSource[int](SourceOptions{Room: 1000, LeastPatience: least, MostPatience: most})
+	s.Replied(Replies{Limit: 1000}, nil)
+	left := tripsKept + 1
+	backlog := func() (int, bool) { left--; return left, left >= 0 }
+	offered := len(s.Beat(backlog))
+	s.options.LeastPatience = most // Nothing is repeated during the slow trip.
+	for range slowTrip {
+		s.Beat(backlog)
+	}
+	s.options.LeastPatience = least
+	for number := range uint64(offered - 1) {
+		s.Replied(Replies{Results: []Result{{Offer: number, Receipt: []byte{1}}}}, func(int, []byte) bool { return true })
+	}
+	if !s.Congested() {
+		t.Fatal("the slow trips do not count")
+	}
+	// The last head is swallowed three more times.
+	for beats, repeats := 0, 0; repeats < 3; beats++ {
+		if repeats += min(len(s.Beat(backlog)), 1); beats > most+4*least {
+			t.Fatalf("only %d repeats after %d beats", repeats, beats)
+		}
+	}
+}
+
+func TestTwoSlowTripsMakeAQuietRelayNoMorePatient(t *testing.T) {
+	for slow, want := range []bool{false, false, false, true} {
+		s := NewSource[int](SourceOptions{Room: 1, LeastPatience: 12, MostPatience: 240})
+		s.Replied(Replies{Limit: 1}, nil)
+		s.Beat(func() (int, bool) { return 0, true })
+		s.trips = append(slices.Repeat([]trip{{beats: 60}}, slow), trip{beats: 6})
+		if s.Congested() != want {
+			t.Errorf("after %d slow trips, patience is %d beats", slow, s.patience())
+		}
+	}
+}

@@ -17,7 +17,9 @@ const (
 	// Patience grows this many times as fast as the trip that three offers in four stay within.
 	tripsOfPatience = 3
 	tripsKept       = 64
-	smallestBurst   = 8
+	// A quiet relay has few trips, and one or two slow ones say nothing of the road.
+	fewestTrips   = 3
+	smallestBurst = 8
 	// While no receipt comes at all, the time between repeats doubles, but no more often than this.
 	mostDoublings = 3
 	// So does the time between one head's offers after quickOffers, whatever the other heads earn.
@@ -57,7 +59,7 @@ type Source[Head any] struct {
 	flights int
 
 	window     window
-	trips      []int
+	trips      []trip
 	repeats    float64
 	repeatedAt int
 	// inVain counts the repeats that were given for nothing since the latest receipt.
@@ -89,6 +91,9 @@ type offer[Head any] struct {
 	reassured bool
 }
 
+// trip is how long an offer took, and when it ended.
+type trip struct{ beats, endedAt int }
+
 // offersKept bounds a head's open offers. Only a road that swallows everything gets that many.
 const offersKept = 32
 
@@ -101,6 +106,10 @@ func NewSource[Head any](options SourceOptions) *Source[Head] {
 func (s *Source[Head]) Beat(backlog func() (Head, bool)) (heads []Head) {
 	s.now++
 	s.window.beat(s.now)
+	// The last heads of a backlog bring too few trips to displace the slow ones of the full road.
+	for len(s.trips) > 0 && s.now-s.trips[0].endedAt > s.options.MostPatience {
+		shift(&s.trips)
+	}
 	patience := s.patience()
 	var early []*flight[Head]
 	for s.sent < s.limit {
@@ -237,11 +246,15 @@ func (s *Source[Head]) Offered(number uint64) (head Head, open bool) {
 
 // patience goes by a quantile, which liars that delay their receipts cannot move.
 func (s *Source[Head]) patience() int {
-	if len(s.trips) == 0 || s.waiting.Len() == 0 {
+	if len(s.trips) < fewestTrips || s.waiting.Len() == 0 {
 		return s.options.LeastPatience
 	}
-	usual := slices.Sorted(slices.Values(s.trips))[len(s.trips)*3/4]
-	usual = max(usual, s.burstsAge())
+	lengths := make([]int, 0, tripsKept)
+	for _, t := range s.trips {
+		lengths = append(lengths, t.beats)
+	}
+	slices.Sort(lengths)
+	usual := max(lengths[min(len(lengths)*3/4, len(lengths)-fewestTrips)], s.burstsAge())
 	queued := max(usual-s.options.LeastPatience*3/4, 0)
 	return min(s.options.LeastPatience+tripsOfPatience*queued, s.options.MostPatience)
 }
@@ -339,7 +352,7 @@ func (s *Source[Head]) noteTrip(o offer[Head]) {
 		s.oldestHeardAt = s.now
 	}
 	s.answered, s.heardAt = max(s.answered, o.at), s.now
-	if s.trips = append(s.trips, s.now-max(o.at, s.resumedAt)); len(s.trips) > tripsKept {
+	if s.trips = append(s.trips, trip{s.now - max(o.at, s.resumedAt), s.now}); len(s.trips) > tripsKept {
 		shift(&s.trips)
 	}
 }
