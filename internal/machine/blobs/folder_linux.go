@@ -98,6 +98,10 @@ func (f *Folder) peek(name string, p []byte, offset int64) (wasCached bool, err 
 	file, isOpen := f.favoured[name]
 	wasCached = isOpen && readCached(file.fd, p, offset)
 	f.mu.RUnlock()
+	tried := isOpen
+	if dir := f.opened.Load(); !tried && dir != nil {
+		tried, wasCached = readClosed(dir, name, p, offset)
+	}
 	if wasCached {
 		return true, nil
 	}
@@ -106,7 +110,7 @@ func (f *Folder) peek(name string, p []byte, offset int64) (wasCached bool, err 
 		return false, err
 	}
 	defer unix.Close(fd)
-	if !isOpen && readCached(fd, p, offset) {
+	if !tried && readCached(fd, p, offset) {
 		return true, nil
 	}
 	began := time.Now()
@@ -184,7 +188,11 @@ func (f *Folder) Veil(reads int) (lift func()) {
 
 func (t timer) wait() {
 	var expiries [8]byte
-	_, _ = t.file.Read(expiries[:])
+	raw, _ := t.file.SyscallConn() // It fails only without a file.
+	_ = raw.Read(func(fd uintptr) bool {
+		_, _, errno := unix.RawSyscall(unix.SYS_READ, fd, uintptr(unsafe.Pointer(&expiries)), uintptr(len(expiries)))
+		return errno != unix.EAGAIN
+	})
 	select {
 	case idleTimers <- t:
 	default:
