@@ -60,7 +60,7 @@ func overload(t *testing.T, log *simlog.Log, d time.Duration) *load {
 			began := time.Now()
 			h, err := s.Latest(t.Context(), logs)
 			if err == nil && HasTiles(h.Log()) {
-				_, err = s.Tiles(Urgent(t.Context()), h.Tree(), nil)
+				_, err = s.ProofTiles(Urgent(t.Context()), 0, h.Tree())
 			}
 			if l.took(&l.slowestPoll, began); err != nil {
 				t.Errorf("a poll failed: %v", err)

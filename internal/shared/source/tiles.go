@@ -26,30 +26,20 @@ const (
 // bytes are shared, and must not be modified.
 type Tiles map[tlog.Tile][]byte
 
-// Tiles returns the tiles of tree that hold the given leaves, every tile above
-// those, and the partial tiles on the tree's right edge.
-func (s *Source) Tiles(ctx context.Context, tree head.Tree, leaves []int64) (Tiles, error) {
-	if tree.N == 0 {
-		return nil, nil
-	}
-	indexes := make([]int64, len(leaves))
-	for i, leaf := range leaves {
-		indexes[i] = tlog.StoredHashIndex(0, leaf)
-	}
-	return s.readTiles(ctx, tree, func(hashes tlog.HashReader) error {
-		_, err := hashes.ReadHashes(indexes)
-		return err
-	})
-}
-
 // ProofTiles returns just the tiles of to that give its root at size and the
 // proof from there. They include its right edge.
 func (s *Source) ProofTiles(ctx context.Context, size int64, to head.Tree) (Tiles, error) {
 	if err := checkPrefix(size, to); err != nil {
 		return nil, err
 	}
-	if size == 0 || size == to.N {
-		return s.Tiles(ctx, to, nil)
+	switch {
+	case to.N == 0:
+		return nil, nil
+	case size == 0 || size == to.N:
+		return s.readTiles(ctx, to, func(hashes tlog.HashReader) error {
+			_, err := hashes.ReadHashes(nil) // Any read verifies the right edge.
+			return err
+		})
 	}
 	_, tiles, err := s.linkByTiles(ctx, size, to)
 	return tiles, err
