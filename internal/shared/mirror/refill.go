@@ -209,9 +209,9 @@ func (m *Mirror) reach(ctx context.Context, source string, tips firstTips) error
 	if _, seen := tips[m]; err == nil && !seen {
 		tips[m] = theirs.Tree()
 	}
-	owed, unasked := m.owedSize(ctx, source, tips[m].N)
-	if unasked != nil {
-		return unasked
+	owed := tips[m].N
+	if !m.set.env.Directory.Get().IsLeaving(source) {
+		owed = min(owed, reply.News[0].Outlived)
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()

@@ -88,6 +88,8 @@ type Anchor struct {
 type News struct {
 	Tip []byte
 	Row *Row
+	// Outlived, between auditors, is the size of the sender's branch when an auditor was last removed, or 0.
+	Outlived int64 `cbor:",omitempty"`
 }
 
 // HashesRequest asks for the hashes of some entries, newest first. A relay gets
@@ -126,14 +128,15 @@ func (s *Set) serveFollow(ctx context.Context, from string, request FollowReques
 		return FollowReply{}, errBusy
 	}
 	var anchors []Anchor
-	if s.options.Auditor && s.isAuditor(from) {
+	amongAuditors := s.options.Auditor && s.isAuditor(from)
+	if amongAuditors {
 		anchors = s.meetAuditor(ctx, from, request.Positions)
 	} else if s.options.Auditor {
 		request.Positions = slices.DeleteFunc(request.Positions, func(p Position) bool { return s.IsOffPledge(p.Log) })
 	}
 	for deadline := time.Now().Add(longPoll); ; {
 		changed, looked := s.changes.next(), time.Now()
-		reply, useful, cost := s.news(request.Positions)
+		reply, useful, cost := s.news(request.Positions, amongAuditors)
 		reply.Anchors = anchors
 		if err := s.followers.Wait(ctx, from, min(cost, shareBurst)); err != nil {
 			return FollowReply{}, err
@@ -169,7 +172,7 @@ func (s *Set) meetAuditor(ctx context.Context, name string, positions []Position
 	return anchors
 }
 
-func (s *Set) news(positions []Position) (reply FollowReply, useful bool, cost int) {
+func (s *Set) news(positions []Position, amongAuditors bool) (reply FollowReply, useful bool, cost int) {
 	// Starting anywhere, no log can use up the room of the others reply after reply.
 	first, budget, bytes := rand.IntN(len(positions)+1), pageHashes, 0
 	cost = len(positions) / lookupsPerTile
@@ -180,7 +183,12 @@ func (s *Set) news(positions []Position) (reply FollowReply, useful bool, cost i
 			continue
 		}
 		var news News
-		cost += m.metered(func() { news = m.newsFor(position, budget) })
+		cost += m.metered(func() {
+			news = m.newsFor(position, budget)
+			if amongAuditors && news.Tip != nil {
+				news.Outlived = m.noteCompany()
+			}
+		})
 		if news.Tip != nil {
 			reply.News, bytes = append(reply.News, news), bytes+len(news.Tip)
 		}

@@ -100,7 +100,6 @@ func NewSet(env host.Env, options Options) *Set {
 		borrowTile.Handle(env.ForAuditors(), s.serveTile)
 		askOpinions.Handle(env.ForAuditors(), s.serveOpinions)
 		survey.Handle(env.ForAuditors(), s.serveSurvey)
-		askOutlived.Handle(env.ForAuditors(), s.serveOutlived)
 	} else {
 		keepArchives(s)
 	}
