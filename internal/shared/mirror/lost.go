@@ -58,16 +58,9 @@ func (s *Set) copyLost(ctx context.Context, source string) error {
 		if _, copied := own.store.Get(own.key(kindLost, []byte(source))); copied || hasTip {
 			continue
 		}
-		for request := (unhungRequest{Log: log, Lost: true}); ; {
-			call, cancel := peer.Patient(ctx, callTimeout)
-			page, err := getUnhung.Call(call, s.env.Net, source, request)
-			if cancel(); err != nil {
-				return err
-			}
-			s.keepLost(own, page)
-			if request.From = page.Next; len(page.Next) == 0 {
-				break
-			}
+		keep := func(page unhungPage) { s.keepLost(own, page) }
+		if _, err := s.readUnhung(ctx, source, unhungRequest{Log: log, Lost: true}, keep); err != nil {
+			return err
 		}
 		var done kv.Batch
 		done.Set(own.key(kindLost, []byte(source)), nil)

@@ -62,22 +62,32 @@ func (s *Set) pageOfTiles(ctx context.Context, caller string, shelf shelf, edges
 	return page, s.copiers.Wait(ctx, caller, len(page.Tiles)/crumbsPerShare)
 }
 
-func (m *Mirror) copyUnhung(ctx context.Context, source string) error {
-	for request := (unhungRequest{Log: m.shelf.log}); !m.hasBegun() || len(request.From) > 0; {
+// readUnhung gives keep each page in turn, and reports whether there were any edges.
+func (s *Set) readUnhung(ctx context.Context, source string, request unhungRequest, keep func(unhungPage)) (bool, error) {
+	for {
 		call, cancel := peer.Patient(ctx, callTimeout)
-		page, err := getUnhung.Call(call, m.set.env.Net, source, request)
-		if cancel(); err != nil {
-			return err
+		page, err := getUnhung.Call(call, s.env.Net, source, request)
+		cancel()
+		if err != nil {
+			return false, err
 		}
-		m.keepUnhung(page)
-		if request.From = page.Next; len(page.Next) == 0 {
-			if len(page.Edges) > 0 && m.hasBegun() {
-				m.HangAsides(ctx)
-			}
-			break
+		keep(page)
+		if len(page.Next) == 0 {
+			return len(page.Edges) > 0, nil
 		}
+		request.From = page.Next
 	}
-	return nil
+}
+
+func (m *Mirror) copyUnhung(ctx context.Context, source string) error {
+	if m.hasBegun() {
+		return nil
+	}
+	hadEdges, err := m.set.readUnhung(ctx, source, unhungRequest{Log: m.shelf.log}, m.keepUnhung)
+	if hadEdges && m.hasBegun() {
+		m.HangAsides(ctx)
+	}
+	return err
 }
 
 func (m *Mirror) keepUnhung(page unhungPage) {
