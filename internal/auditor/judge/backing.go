@@ -12,6 +12,7 @@ import (
 	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/machine/peer"
+	"keelstone.example/treepollen/internal/shared/directory"
 )
 
 // An auditor goes beyond its own polls only with a majority of the auditors: to give verdicts by its
@@ -89,22 +90,19 @@ func (j *Judge) backedByMost(ctx context.Context, asked backingRequest) (size in
 	if asked.ToCosign {
 		auditors, majority = d.Authors(), cosigningMajority(d)
 	}
-	answers := make(chan backing, len(auditors))
-	for _, auditor := range auditors {
-		go func() {
-			var backed backing // One that fails backs nothing.
-			if auditor.Name == j.env.Self {
-				backed, _ = j.serveBacking(ctx, auditor.Name, asked)
-			} else {
-				backed, _ = askBacking.Call(ctx, j.env.Net, auditor.Name, asked)
-			}
-			answers <- backed
-		}()
+	ask := func(ctx context.Context, name string) (backing, error) {
+		if name == j.env.Self {
+			return j.serveBacking(ctx, name, asked)
+		}
+		return askBacking.Call(ctx, j.env.Net, name, asked)
 	}
 	var heard []backing
-	for largest := asked.Trees[len(asked.Trees)-1].N; len(heard) < len(auditors) && size < largest; {
-		heard = append(heard, <-answers)
-		size = min(mostBacked(heard, majority), largest)
+	largest := asked.Trees[len(asked.Trees)-1].N
+	for _, backed := range peer.Gather(ctx, directory.NamesOf(auditors), ask) {
+		heard = append(heard, backed)
+		if size = min(mostBacked(heard, majority), largest); size == largest {
+			break
+		}
 	}
 	return size
 }

@@ -3,6 +3,7 @@ package judge
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"keelstone.example/treepollen/head"
@@ -82,14 +83,20 @@ func (j *Judge) borrow(ctx context.Context, key feed.Key) error {
 
 // askHomes looks for a proof that the log does not give. A head's lead may lack what its other homes have.
 func (j *Judge) askHomes(ctx context.Context, h head.Head) {
-	found := j.Recall(h)
-	for _, name := range home.Of(j.env.Directory.Get(), home.SpotOf(h.LogID(), h.Size()), home.Copies, j.Homes.Up) {
-		if !found && name != j.env.Self {
-			got, _ := j.requestLoan(ctx, name, entry.HeadKey(h)) // The next review asks again.
-			found = j.graft(h.LogID(), got.Bridge)
-		}
-	}
-	if found {
+	if j.Recall(h) || j.borrowFromAny(ctx, entry.HeadKey(h), home.Copies) {
 		j.decide([]head.Head{h})
 	}
+}
+
+// borrowFromAny asks the first few auditors of a head's shard at once, and reports whether one's proof hangs from the branch.
+func (j *Judge) borrowFromAny(ctx context.Context, key feed.Key, auditors int) bool {
+	names := home.Of(j.env.Directory.Get(), home.SpotOf(entry.LogOf(key), entry.SizeOf(key)), auditors, j.Homes.Up)
+	others := slices.DeleteFunc(names, func(name string) bool { return name == j.env.Self })
+	ask := func(ctx context.Context, name string) (loan, error) { return j.requestLoan(ctx, name, key) }
+	for _, got := range peer.Gather(ctx, others, ask) {
+		if j.graft(entry.LogOf(key), got.Bridge) {
+			return true
+		}
+	}
+	return false
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"math/bits"
 	"slices"
-	"sync"
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/shared/entry"
@@ -60,22 +59,7 @@ func (j *Judge) LinkCopies(ctx context.Context, copies ...feed.Entry) {
 		body, _ := entry.Decode(e.Body)
 		return body.Bridge != nil && j.VerdictOnCopy(e) == ledger.Unresolved
 	})
-	if i < 0 {
-		return
+	if i >= 0 {
+		j.borrowFromAny(ctx, copies[i].Key, home.Searched)
 	}
-	ctx, cancel := context.WithTimeout(ctx, callLimit)
-	defer cancel()
-	key := copies[i].Key
-	var asking sync.WaitGroup
-	for _, name := range home.Of(j.env.Directory.Get(), home.SpotOf(entry.LogOf(key), entry.SizeOf(key)), home.Searched, j.Homes.Up) {
-		if name == j.env.Self {
-			continue
-		}
-		asking.Go(func() {
-			if got, err := j.requestLoan(ctx, name, key); err == nil && j.graft(entry.LogOf(key), got.Bridge) {
-				cancel()
-			}
-		})
-	}
-	asking.Wait()
 }

@@ -3,6 +3,7 @@ package witness
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -137,29 +138,16 @@ func (w *Witness) isOutvoted(ctx context.Context, m *mirror.Mirror, rival head.H
 	return with > len(d.Auditors())/2
 }
 
+// gatherStands leaves out the auditors that fail to answer.
 func (w *Witness) gatherStands(ctx context.Context, d *directory.Directory, log head.LogID) map[string][]head.Tree {
 	ctx, cancel := context.WithTimeout(ctx, standLimit)
 	defer cancel()
-	var mu sync.Mutex
-	var asking sync.WaitGroup
-	stands := map[string][]head.Tree{}
-	for _, auditor := range d.Authors() {
-		asking.Go(func() {
-			var trees []head.Tree // One that fails has no stand.
-			if auditor.Name == w.env.Self {
-				trees, _ = w.serveStand(ctx, auditor.Name, log)
-			} else {
-				trees, _ = askStand.Call(ctx, w.env.Net, auditor.Name, log)
-			}
-			mu.Lock()
-			defer mu.Unlock()
-			if len(trees) > 0 {
-				stands[auditor.Name] = trees
-			}
-		})
-	}
-	must.Wait(&asking)
-	return stands
+	return maps.Collect(peer.Gather(ctx, directory.NamesOf(d.Authors()), func(ctx context.Context, name string) ([]head.Tree, error) {
+		if name == w.env.Self {
+			return w.serveStand(ctx, name, log)
+		}
+		return askStand.Call(ctx, w.env.Net, name, log)
+	}))
 }
 
 // leave changes the branch within a turn, so that no cosignature rests on trees of both.

@@ -26,8 +26,8 @@ func CheckStep(old, next *Directory) error {
 	}
 	gone := removed(old, next)
 	// New relays can displace those that make up the copies, and then only an auditor can bring them over.
-	added := len(next.Holding()) - len(old.Holding()) + len(gone.among(namesOf(old.Holding())))
-	if len(old.Auditors()) <= maxRemoved && added > maxRemoved && len(gone.among(namesOf(old.Auditors()))) > 0 {
+	added := len(next.Holding()) - len(old.Holding()) + len(gone.among(NamesOf(old.Holding())))
+	if len(old.Auditors()) <= maxRemoved && added > maxRemoved && len(gone.among(NamesOf(old.Auditors()))) > 0 {
 		return fmt.Errorf("with under three auditors, adding %d relays while an auditor is removed or replaced could lose acknowledged heads: add them first", added)
 	}
 	// A leaving relay does not hand on the hashes that it keeps in place of an auditor.

@@ -72,7 +72,7 @@ func (d *Directory) lostHashes(gone nameSet) (loss, bool) {
 	if len(d.Auditors()) > maxRemoved {
 		return d.lostShard(Auditor, gone)
 	}
-	with := gone.among(namesOf(slices.Concat(d.Auditors(), firstOf(d.Holding(), spareRelays))))
+	with := gone.among(NamesOf(slices.Concat(d.Auditors(), firstOf(d.Holding(), spareRelays))))
 	return loss{"the copies that relays keep while there are under three auditors", with}, len(with) > maxRemoved
 }
 

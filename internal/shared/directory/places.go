@@ -81,7 +81,7 @@ func (s Spec) placed(lot placement.Lot) Placement {
 		}
 		ring, places := placement.Seat(members, last.places, lot)
 		maps.Copy(next.places, places)
-		holding := namesOf(s.holding(role))
+		holding := NamesOf(s.holding(role))
 		for _, member := range ring {
 			if slices.Contains(holding, member.Name) {
 				deal.Ring = append(deal.Ring, member)

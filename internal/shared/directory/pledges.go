@@ -11,7 +11,7 @@ const (
 // NearestHolders names the nodes that keep an auditor's pledge where zones and operators play no part.
 // Pledges from stores of format 4 and earlier are with them in any case.
 func (d *Directory) NearestHolders(auditor string) []string {
-	return append(namesOf(firstOf(d.Others(auditor, Auditor), pledgeAuditors)), namesOf(firstOf(d.Others(auditor, Relay), pledgeRelays))...)
+	return append(NamesOf(firstOf(d.Others(auditor, Auditor), pledgeAuditors)), NamesOf(firstOf(d.Others(auditor, Relay), pledgeRelays))...)
 }
 
 // PledgeHolders names the nodes that keep an auditor's pledge. Where it can, it leaves a quorum outside each zone and operator.
@@ -23,7 +23,7 @@ func (d *Directory) PledgeHolders(auditor string) []string {
 	for _, kinds := range [][]groupKind{{zoneOf, operatorOf}, {zoneOf}, {operatorOf}} {
 		for _, count := range []int{a + r, pledgeAuditors + pledgeRelays, fewestSpreadHolders} {
 			if holders := spread(candidates, count, kinds); len(holders) == count {
-				return namesOf(holders)
+				return NamesOf(holders)
 			}
 		}
 	}

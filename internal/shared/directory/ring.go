@@ -47,7 +47,8 @@ func (r ring) after(s seat) []Node {
 
 func firstOf(nodes []Node, count int) []Node { return slices.Clip(nodes[:min(len(nodes), count)]) }
 
-func namesOf(nodes []Node) (names []string) {
+// NamesOf gives the names of some nodes.
+func NamesOf(nodes []Node) (names []string) {
 	for _, node := range nodes {
 		names = append(names, node.Name)
 	}

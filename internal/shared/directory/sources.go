@@ -6,12 +6,12 @@ import "slices"
 // in order from its place, and then those that are leaving. Every previous holder is among them.
 func (d *Directory) Sources(name string, role Role) []string {
 	leavers := slices.DeleteFunc(d.Leavers(role), func(leaver string) bool { return leaver == name })
-	return append(namesOf(d.Others(name, role)), leavers...)
+	return append(NamesOf(d.Others(name, role)), leavers...)
 }
 
 // Everyone names all auditors and then all relays, also those that are leaving.
 func (d *Directory) Everyone() []string {
-	return slices.Concat(namesOf(d.Auditors()), d.Leavers(Auditor), namesOf(d.Relays()), d.Leavers(Relay))
+	return slices.Concat(NamesOf(d.Auditors()), d.Leavers(Auditor), NamesOf(d.Relays()), d.Leavers(Relay))
 }
 
 // Leavers names the nodes of a role that are leaving.

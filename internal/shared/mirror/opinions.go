@@ -75,14 +75,11 @@ func (s *Set) sumOpinions(ctx context.Context, source string, tips []Anchor) []o
 	ctx, cancel := context.WithTimeout(ctx, s.opinionWait()+opinionSlack)
 	defer cancel()
 	names := slices.DeleteFunc(slices.Clone(s.Sources()), func(name string) bool { return name == source })
-	replies := make([][]opinion, min(len(names), maxOpinions))
-	var asking sync.WaitGroup
-	for i := range replies {
-		asking.Go(func() { replies[i], _ = askOpinions.Call(ctx, s.env.Net, names[i], tips) }) // One that is down cannot tell.
+	ask := func(ctx context.Context, name string) ([]opinion, error) {
+		return askOpinions.Call(ctx, s.env.Net, name, tips)
 	}
-	asking.Wait()
 	sums := make([]opinion, len(tips))
-	for _, reply := range replies {
+	for _, reply := range peer.Gather(ctx, names[:min(len(names), maxOpinions)], ask) {
 		for i := range min(len(reply), len(sums)) {
 			sums[i] += max(reply[i], disputes)
 		}

@@ -223,11 +223,8 @@ func (s *Set) timing() directory.Timing { return s.env.Directory.Get().Timing() 
 func (s *Set) polls(log *head.Log) bool { return s.options.Auditor && log.URL != "" && !log.Retired }
 
 // OtherAuditors names them in ring order.
-func (s *Set) OtherAuditors() (names []string) {
-	for _, node := range s.env.Directory.Get().After(s.env.Self, directory.Auditor) {
-		names = append(names, node.Name)
-	}
-	return names
+func (s *Set) OtherAuditors() []string {
+	return directory.NamesOf(s.env.Directory.Get().After(s.env.Self, directory.Auditor))
 }
 
 // Sources names the auditors that may have hashes for this one, also those that are leaving.
