@@ -59,6 +59,8 @@ func TestThreeRelaysBehindOneURL(t *testing.T) {
 	b.shareTheURL()
 	b.wantCanariesOnTime()
 	b.wantCommand(0, "3 relays answer here", "check", "--keeper", b.keeper, b.url)
+	busy := b.Relays[siteRelays]
+	b.wantCommand(0, "0% got 503", "check", "--keeper", b.keeper, b.url, "--metrics", busy.Metrics)
 	b.wantTicketsToWork()
 	b.wantCacheHeaders()
 	b.wantRestartsToFailNoHandIn()

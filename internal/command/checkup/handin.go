@@ -17,7 +17,7 @@ func (c *checkup) handIn(ctx context.Context) {
 	pollen, err := c.ask(ctx, http.MethodGet, c.url, api.PollenPath, nil)
 	var p pace
 	if err == nil && len(pollen) > 0 {
-		p, err = measure(func() error { return c.handBack(ctx, pollen) })
+		p, err = measure(ctx, func(ctx context.Context) error { return c.handBack(ctx, pollen) })
 	}
 	if err == nil && len(pollen) > 0 {
 		err = c.fetchNews(ctx)
@@ -42,7 +42,7 @@ func (c *checkup) handIn(ctx context.Context) {
 func (c *checkup) handBack(ctx context.Context, pollen []byte) error {
 	heads := slices.Collect(head.Split(pollen))
 	heads = heads[:min(len(heads), api.MaxBody/head.MaxRawSize)]
-	body, err := c.ask(ctx, http.MethodPost, c.url, api.PollinatePath+"?pollen=1&brief=1", slices.Concat(heads...))
+	body, err := c.ask(ctx, http.MethodPost, c.url, api.PollinatePath+"?pollen=1&brief=1", slices.Concat(heads...), NewConnection...)
 	if err != nil {
 		return err
 	}

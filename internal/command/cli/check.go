@@ -11,6 +11,7 @@ import (
 
 func newCheckCommand() *cobra.Command {
 	var keyText string
+	var privateURLs []string
 	cmd := &cobra.Command{
 		Use:   "check --keeper KEY URL",
 		Short: "Test a node from outside, and name what is wrong",
@@ -18,7 +19,8 @@ func newCheckCommand() *cobra.Command {
 directory, calls its peer address, tests what it makes of its front proxy, hands
 a head in to a relay, and asks auditors when they last heard the node and
 whether their canaries come out of it. It times a relay's answers, and checks each
-relay behind a load balancer.
+relay behind a load balancer. It has only public heads, which a busy relay answers
+first: with --metrics it also judges what the relay's real clients get.
 
 Give the URL that clients use, and run it on another machine than the node's.
 It exits 0 only if nothing failed.`,
@@ -30,7 +32,11 @@ It exits 0 only if nothing failed.`,
 				return err
 			}
 			failed := 0
-			for _, f := range checkup.Run(cmd.Context(), askNode, args[0], keeper) {
+			var clients []checkup.Finding
+			for _, url := range privateURLs {
+				clients = append(clients, checkup.Clients(cmd.Context(), askNode, url))
+			}
+			for _, f := range append(checkup.Run(cmd.Context(), askNode, args[0], keeper), clients...) {
 				fmt.Fprintf(cmd.OutOrStdout(), "%-4s  %-9s  %s\n", f.Grade, f.Subject, plaintext.Escape(f.Text))
 				if f.Grade == checkup.Fail {
 					failed++
@@ -43,6 +49,7 @@ It exits 0 only if nothing failed.`,
 		},
 	}
 	cmd.Flags().StringVar(&keyText, "keeper", "", "the keeper's public `key`, as in node.toml")
+	cmd.Flags().StringArrayVar(&privateURLs, "metrics", nil, "the `URL` of a relay's private port; repeat it for a site")
 	requireFlags(cmd, "keeper")
 	return cmd
 }
