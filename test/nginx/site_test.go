@@ -140,7 +140,8 @@ func (b *balanced) wantTicketsToWork() {
 
 func (b *balanced) wantCacheHeaders() {
 	for route, isCached := range map[string]bool{api.PollenPath: true, "/v1/forks?brief=1": true, "/v1/directory": true, "/v1/directory?after=9": false, api.CheckPath: false} {
-		response := must.Get(http.Get(b.url + route))
+		response, err := http.Get(b.url + route)
+		must.Do(err)
 		must.Do(response.Body.Close())
 		if header := response.Header; strings.HasPrefix(header.Get("Cache-Control"), "public") != isCached || header.Get("ETag")+header.Get("Last-Modified") != "" {
 			b.t.Errorf("%s has the header %v", route, header)

@@ -167,7 +167,8 @@ func (b *bench) visit(ctx context.Context, v *visitors) error {
 	inFlight, rate := cmp.Or(b.inFlight, busyHeads*max(b.nodeCores, 1)), 0.0
 	if v.site != "" {
 		inFlight *= b.behind
-	} else if v.paced {
+	}
+	if v.paced {
 		inFlight, rate = 2*inFlight, float64(b.rate)
 	} else if v.heads > 0 {
 		inFlight = max(inFlight*headsPerHandIn/v.heads, 2)

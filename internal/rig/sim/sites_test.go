@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -147,6 +148,29 @@ func TestARelayOfASiteHoldsHandInsOverARestartButNotForLong(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		if began := time.Now(); w.give(relay, oldFork(log, 600_001)) != api.Retry || time.Since(began) > 2*time.Second {
 			t.Errorf("with no peer, it held a hand-in for %v, or took it", time.Since(began))
+		}
+	})
+}
+
+func TestACanaryIsPassedOnOnceAndOnlyWithinItsSite(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w, _ := oldWorld(t, 6, 3, simlog.Tiles)
+		w.shareURL(w.relays[:3])
+		var passed atomic.Int64
+		w.Net.Tap = func(_, _, method string, _ []byte) {
+			if method == "site.canary" {
+				passed.Add(1)
+			}
+		}
+		w.BootAll()
+		c := w.canaryFor(w.relays[2], 1)
+		for i, step := range []struct {
+			relay, want string
+			passed      int64
+		}{{w.relays[3], api.Refused, 0}, {w.relays[0], api.Durable, 1}, {w.relays[0], api.Refused, 1}, {w.relays[2], api.Refused, 1}, {w.relays[1], api.Retry, 2}} {
+			if got := w.HandIn(step.relay, w.NewClient(), c).Status; got != step.want || passed.Load() != step.passed {
+				t.Errorf("step %d: %s answered %q, and %d were passed on", i, step.relay, got, passed.Load())
+			}
 		}
 	})
 }
