@@ -27,15 +27,14 @@ type Budget struct {
 
 	mu sync.Mutex
 	// current has each log's public heads that were provably signed in the last hour.
-	current map[windowName]*window
-	tallies map[hourOfLog]int
-	latest  latest
+	current   map[windowName]*window
+	summaries map[hourOfLog]*Summary
+	latest    latest
 }
 
 // New makes a Budget that keeps its tallies on disk.
 func New(disk kv.Store) *Budget {
-	disk.ExpectMisses(kv.Key(kv.SpaceBudget))
-	return &Budget{disk: disk, current: map[windowName]*window{}, tallies: map[hourOfLog]int{}, latest: latest{life: rand.Uint64() | 1}}
+	return &Budget{disk: disk, current: map[windowName]*window{}, summaries: map[hourOfLog]*Summary{}, latest: latest{life: rand.Uint64() | 1}}
 }
 
 type windowName struct {

@@ -64,3 +64,39 @@ func TestOldMarksAreForgottenAPageAtATime(t *testing.T) {
 		t.Errorf("%d marks are left, after %d rests", left, rests)
 	}
 }
+
+type countingStore struct {
+	kv.Store
+	scanned int
+}
+
+func (s *countingStore) Scan(lo, hi []byte, visit func(key, value []byte) bool) {
+	s.Store.Scan(lo, hi, func(key, value []byte) bool {
+		s.scanned++
+		return visit(key, value)
+	})
+}
+
+func TestACountOutlivesARestartWithoutItsMarksBeingRead(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		listed, disk, hour := listedLog(), &countingStore{Store: kv.NewMemory()}, Period{Signed: true, First: 1, Span: 1}
+		b := New(disk)
+		for size := range listed.HeadsPerHour - 1 {
+			b.Tally(listed, markOf(listed, hour, size), true)
+		}
+		time.Sleep(time.Hour)
+		b, disk.scanned = New(disk), 0
+		b.Forget(clock.Now().Add(-2*time.Hour), func() bool { return true })
+		missed := readAll(b, &Cursor{Level: clock.Now().Unix()})
+		if b.Tally(listed, markOf(listed, hour, 1000), true) != nil || b.IsOver(listed, hour) || missed > 0 || disk.scanned > 2 {
+			t.Errorf("at its budget the log is over, or %d keys were read, or %d marks given again", disk.scanned, missed)
+		}
+		if excess := b.Tally(listed, markOf(listed, hour, 1001), true); len(excess) != listed.HeadsPerHour+1 {
+			t.Errorf("one head more shows %d", len(excess))
+		}
+		b.Forget(clock.Now().Add(-time.Minute), func() bool { return true })
+		if left := readAll(New(disk), &Cursor{}); left != 2 || New(disk).IsOver(listed, hour) {
+			t.Errorf("%d marks are left, or the forgotten ones still count", left)
+		}
+	})
+}

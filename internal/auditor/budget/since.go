@@ -17,7 +17,7 @@ const (
 	maxLatest = 1 << 16
 	// PageMarks bounds what Since gives at once.
 	PageMarks = 1 << 13
-	// So many marks that the reader has count as one of a page.
+	// So many marks that a reader passes over count as one of a page.
 	passedPerMark = 16
 	// levelSlack, in seconds, allows for a clock that is set back a little.
 	levelSlack = 60
@@ -93,38 +93,58 @@ func (b *Budget) Since(c Cursor, wanted func(head.LogID, Period) bool) (marks []
 	return marks, c, upTo < end
 }
 
-// stored reads a page of those that were stored since a time. It jumps over each period that has none, or is not wanted.
+// stored reads a page of the wanted marks that were stored since a time.
 func (b *Budget) stored(from []byte, since int64, wanted func(head.LogID, Period) bool) (marks []Mark, next []byte) {
-	next = kv.Key(kv.SpaceBudget, from[1:])
 	var lastWanted hourOfLog
-	for left := PageMarks * passedPerMark; next != nil && left > 0; {
+	next = b.page(from, func(s Summary) bool { return s.LastStored >= since }, func(m Mark, stored int64) step {
+		if m.hour() != lastWanted && !wanted(entry.LogOf(m.Key), m.Period) {
+			return leavePeriod
+		}
+		lastWanted = m.hour()
+		if stored < since {
+			return pass
+		}
+		marks = append(marks, m)
+		return take
+	})
+	return marks, next
+}
+
+// A step is what a reader does with a mark.
+type step int
+
+const (
+	pass step = iota
+	take
+	leavePeriod
+)
+
+// page visits marks from a key on, and returns the key at which to go on, or nil. It jumps over a period whose summary is of no use.
+func (b *Budget) page(from []byte, isOfUse func(Summary) bool, visit func(m Mark, stored int64) step) (next []byte) {
+	next = kv.Key(kv.SpaceBudget, from[1:])
+	for left := PageMarks * passedPerMark; next != nil && left >= passedPerMark; {
 		from, next = next, nil
 		b.disk.Scan(from, kv.End(kv.Key(kv.SpaceBudget)), func(key, value []byte) bool {
-			if isQuietPeriod(key, value, since) {
-				next, left = kv.End(key), left-passedPerMark
-				return false
+			did := pass
+			if s, isSummary := summaryIn(key, value); isSummary && !isOfUse(s) {
+				did = leavePeriod
+			} else if m, isMark := markIn(key, value); isMark {
+				did = visit(m, storedIn(value))
 			}
-			m, isMark := markIn(key, value)
-			if !isMark {
-				return true
-			}
-			if m.hour() != lastWanted && !wanted(entry.LogOf(m.Key), m.Period) {
-				next, left = kv.End(m.hour().prefix()), left-passedPerMark
-				return false
-			}
-			lastWanted = m.hour()
-			if storedIn(value) >= since {
-				marks, left = append(marks, m), left-passedPerMark
-			} else {
+			if did == pass {
 				left--
+			} else {
+				left -= passedPerMark
 			}
-			if left <= 0 {
+			if did == leavePeriod {
+				next = kv.End(key[:prefixSize])
+			} else if left < passedPerMark {
 				next = slices.Concat(key, []byte{0})
 			}
 			return next == nil
 		})
 	}
-	return marks, next
+	return next
 }
 
 func markIn(key, value []byte) (Mark, bool) {

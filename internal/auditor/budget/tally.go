@@ -36,13 +36,11 @@ type hourOfLog struct {
 func (m Mark) hour() hourOfLog { return hourOfLog{entry.LogOf(m.Key), m.Period} }
 
 // A mark's key is the log, the period and the head. Its value is when it came, the head's form, and when it was stored here.
-// The key without a head has the last of those times.
 func (h hourOfLog) prefix() []byte { return kv.Key(kv.SpaceBudget, h.log[:], h.period.Name()) }
 
 // Put adds a mark to a batch.
 func (m Mark) Put(b *kv.Batch, stored int64) {
 	b.Set(m.key(), slices.Concat(kv.Uint(m.Came), kv.Uint(uint64(m.Form)), kv.Uint(stored)))
-	b.Set(m.hour().prefix(), kv.Uint(stored))
 }
 
 func (m Mark) key() []byte { return append(m.hour().prefix(), m.Key[:]...) }
@@ -59,18 +57,10 @@ func allowedIn(log *head.Log, p Period) int {
 	return log.HeadsPerHour * int(min(max(p.Span, 1), 1<<20))
 }
 
-// maxTallies bounds the counts in memory, since a log can date each head in another hour.
-const maxTallies = 1 << 16
-
 const (
 	prefixSize  = 1 + len(head.LogID{}) + 17
 	markKeySize = prefixSize + feed.KeySize
 )
-
-// isQuietPeriod reports whether a key begins a period in which no mark was stored since a time.
-func isQuietPeriod(key, value []byte, since int64) bool {
-	return len(key) == prefixSize && len(value) == 8 && storedIn(value) < since
-}
 
 // marked gives a head for each of a period's first checkpoints.
 func (b *Budget) marked(log *head.Log, p Period, limit int) (keys []feed.Key) {
@@ -115,84 +105,87 @@ func formIn(value []byte) head.Form {
 // Tally counts a mark, unless it was counted before. With show, it returns the heads of a period
 // that this takes further past its budget. The log must have its former keys too.
 func (b *Budget) Tally(log *head.Log, m Mark, show bool) (excess []feed.Key) {
-	hour, allowed := m.hour(), allowedIn(log, m.Period)
+	allowed := allowedIn(log, m.Period)
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if _, counted := b.disk.Get(m.key()); counted {
 		return nil
 	}
-	b.loadTally(log, m.Period)
-	if m.Came != 0 && b.tallies[hour] > allowed { // It is not new, so it renews no report.
+	s := b.summaryOf(log, m.Period)
+	if m.Came != 0 && s.Count > allowed { // It is not new, so it renews no report.
 		return nil
 	}
-	if b.tallies[hour]++; b.tallies[hour] <= allowed+1 {
-		var batch kv.Batch
-		m.Came = cmp.Or(m.Came, clock.Now().Unix())
-		b.latest.add(m)
-		m.Put(&batch, clock.Now().Unix())
-		b.disk.Write(&batch)
+	s.Count++
+	if s.Count <= allowed+1 {
+		b.store(m, s)
 	}
-	if b.tallies[hour] == allowed+1 { // Until here each mark has passed for a checkpoint.
-		b.tallies[hour] = len(b.marked(log, m.Period, allowed+1))
+	if s.Count == allowed+1 { // Until here each mark has passed for a checkpoint.
+		s.Count = len(b.marked(log, m.Period, allowed+1))
 	}
-	if b.tallies[hour] <= allowed || !show {
+	if s.Count <= allowed || !show {
 		return nil
 	}
 	// A stale cache can crowd a period, so once that is past, only a whole further budget renews the suspicion.
-	if p := m.Period; !p.Signed && p.First+p.Span <= hourOf(clock.Now()) && (b.tallies[hour]-allowed-1)%(log.HeadsPerHour+1) != 0 {
+	if p := m.Period; !p.Signed && p.First+p.Span <= hourOf(clock.Now()) && (s.Count-allowed-1)%(log.HeadsPerHour+1) != 0 {
 		return nil
 	}
 	return b.marked(log, m.Period, allowed+1)
 }
 
-// loadTally reads a period's marks if their count is not in memory. It needs b.mu.
-func (b *Budget) loadTally(log *head.Log, p Period) int {
-	hour := hourOfLog{log.ID(), p}
-	if _, known := b.tallies[hour]; !known {
-		if len(b.tallies) >= maxTallies {
-			clear(b.tallies)
-		}
-		b.tallies[hour] = len(b.marked(log, p, allowedIn(log, p)+1))
+// store needs b.mu, and a summary that counts m.
+func (b *Budget) store(m Mark, s *Summary) {
+	now := clock.Now().Unix()
+	m.Came = cmp.Or(m.Came, now)
+	if s.Count == 1 || m.Came < s.FirstCame {
+		s.FirstCame = m.Came
 	}
-	return b.tallies[hour]
+	s.LastStored = max(s.LastStored, now)
+	b.latest.add(m)
+	var batch kv.Batch
+	m.Put(&batch, now)
+	s.Put(&batch, entry.LogOf(m.Key), m.Period)
+	b.disk.Write(&batch)
 }
 
 // IsOver reports whether this auditor has counted more heads in a period than its log may sign.
 func (b *Budget) IsOver(log *head.Log, p Period) bool {
 	allowed := allowedIn(log, p)
 	b.mu.Lock()
-	atMost := b.loadTally(log, p)
+	atMost := b.summaryOf(log, p).Count
 	b.mu.Unlock()
 	return atMost > allowed && len(b.marked(log, p, allowed+1)) > allowed
 }
 
 // Forget drops the marks that came before a time, as the homes drop their heads. It calls rest after each page, and stops if that returns false.
 func (b *Budget) Forget(before time.Time, rest func() bool) {
-	for next := kv.Key(kv.SpaceBudget); ; {
-		var batch kv.Batch
-		from, seen, thinned := next, 0, map[hourOfLog]bool{}
-		next = nil
-		b.disk.Scan(from, kv.End(kv.Key(kv.SpaceBudget)), func(key, value []byte) bool {
-			if seen++; seen > PageMarks {
-				next = slices.Clone(key)
-			} else if m, isMark := markIn(key, value); isMark && m.Came < before.Unix() {
-				batch.Delete(slices.Clone(key))
-				thinned[m.hour()] = true
-			} else if isQuietPeriod(key, value, before.Unix()) {
-				batch.Delete(slices.Clone(key))
+	for next := kv.Key(kv.SpaceBudget); next != nil; {
+		var old []Mark
+		next = b.page(next, func(s Summary) bool { return s.FirstCame < before.Unix() }, func(m Mark, _ int64) step {
+			if m.Came >= before.Unix() {
+				return pass
 			}
-			return next == nil
+			old = append(old, m)
+			return take
 		})
-		if batch.Len() > 0 {
-			b.mu.Lock()
-			b.disk.Write(&batch)
-			for hour := range thinned {
-				delete(b.tallies, hour)
-			}
-			b.mu.Unlock()
-		}
-		if next == nil || !rest() {
+		b.drop(old)
+		if next != nil && !rest() {
 			return
 		}
+	}
+}
+
+func (b *Budget) drop(marks []Mark) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	var batch kv.Batch
+	for i, m := range marks {
+		batch.Delete(m.key())
+		if i == 0 || m.hour() != marks[i-1].hour() {
+			batch.Delete(m.hour().prefix())
+			delete(b.summaries, m.hour())
+		}
+	}
+	if batch.Len() > 0 {
+		b.disk.Write(&batch)
 	}
 }

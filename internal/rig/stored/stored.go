@@ -130,6 +130,7 @@ func (f *filler) writeNotes() {
 		cursors[auditor.Name] = budget.Cursor{Edition: f.Directory.Serial(), Level: f.Log.Config().Epoch.Unix()}
 	}
 	var b kv.Batch
+	f.putSummaries(&b)
 	budget.PutCursors(&b, cursors)
 	home.PutKeys(&b, f.Directory)
 	f.disk.WriteSync(&b)
@@ -187,8 +188,26 @@ func (f *filler) putHead(b *kv.Batch, serial int) {
 // putMarks counts a head for its hour, by the log's word and by the polls.
 func (f *filler) putMarks(b *kv.Batch, serial int) {
 	came := f.timeOf(serial).Unix()
-	for _, signed := range []bool{false, true} {
-		budget.Mark{Period: budget.Period{Signed: signed, First: came / 3600, Span: 1}, Key: f.keys[serial], Came: came}.Put(b, came)
+	for _, period := range periodsOf(came) {
+		budget.Mark{Period: period, Key: f.keys[serial], Came: came}.Put(b, came)
+	}
+}
+
+func periodsOf(came int64) [2]budget.Period {
+	return [2]budget.Period{{First: came / 3600, Span: 1}, {Signed: true, First: came / 3600, Span: 1}}
+}
+
+func (f *filler) putSummaries(b *kv.Batch) {
+	var s budget.Summary
+	for serial := range f.Heads {
+		s.LastStored = f.timeOf(serial).Unix()
+		s.FirstCame, s.Count = cmp.Or(s.FirstCame, s.LastStored), s.Count+1
+		if serial == f.Heads-1 || periodsOf(f.timeOf(serial+1).Unix()) != periodsOf(s.LastStored) {
+			for _, period := range periodsOf(s.LastStored) {
+				s.Put(b, f.log, period)
+			}
+			s = budget.Summary{}
+		}
 	}
 }
 
