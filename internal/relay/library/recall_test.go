@@ -204,3 +204,23 @@ func BenchmarkRecall(b *testing.B) {
 	b.ReportMetric(float64(taking.Microseconds())/benchHeads, "µs-to-take/head")
 	b.ReportMetric(float64(f.shelf.size())/benchHeads, "bytes/head")
 }
+
+// Hand-ins under two pollens overlap at a busy relay, and the mirror's store is slow.
+func TestProofsToTheLastPollenStillNeedNoMirror(t *testing.T) {
+	f := newFixture(t, 40)
+	f.stockUp(f.sim.Branch)
+	last := must.Get(f.logs().Open(f.aged(-500)))
+	f.mirror.Graft(mirror.Bridge{From: last.Tree(), To: f.tip.Tree(), Proof: f.sim.Proof(last.Size(), f.tip.Size())})
+	for _, aim := range []head.Head{last, f.tip, last, f.tip} {
+		f.aimAt(aim)
+	}
+	e := f.recall(f.aged(7)).Entry
+	for _, to := range []head.Head{last, f.tip} {
+		if proof, ok := e.Prove(nil, to.Tree()); !ok || head.CheckConsistency(e.Tree, to.Tree(), proof) != nil {
+			t.Errorf("the proof to %d is %v, %t", to.Size(), proof, ok)
+		}
+	}
+	if !e.IsOn(f.mirror) {
+		t.Error("the head is not on the branch")
+	}
+}

@@ -41,7 +41,9 @@ type Contents struct {
 
 	once  sync.Once
 	spine *spine
-	aimed atomic.Pointer[edge]
+	// aimed has the last two edges, since hand-ins that began under the last pollen end under the next.
+	aimed [2]atomic.Pointer[edge]
+	aims  atomic.Uint32
 }
 
 // KeysOf stands for the keys of a log.
@@ -127,8 +129,16 @@ func (c *Contents) HashOf(r Range) (head.Hash, bool) {
 
 // IsOn reports whether the contents are a prefix of the mirror's branch.
 func (c *Contents) IsOn(m *mirror.Mirror) bool {
-	root, known := m.RootAt(c.End.N)
-	return known && root == c.End.Hash
+	tree := c.End
+	// The mirror has a recent tree in memory, and the contents' end mostly in its store.
+	if e := c.aimed[c.aims.Load()%2].Load(); e != nil && e.begins == c.End.N {
+		tree = e.to
+	}
+	isOn := func(tree head.Tree) bool {
+		root, known := m.RootAt(tree.N)
+		return known && root == tree.Hash
+	}
+	return isOn(tree) || tree != c.End && isOn(c.End)
 }
 
 func (c *Contents) message() []byte {

@@ -15,12 +15,25 @@ type edge struct {
 	right  []head.Hash
 }
 
-// Aim makes proofs to a tree of the mirror's branch quick, in place of those to any other.
-func (c *Contents) Aim(m *mirror.Mirror, to head.Tree) { c.aimed.Store(c.edgeTo(m, to)) }
+// Aim makes proofs to a tree of the mirror's branch quick, in place of those to the last but one.
+func (c *Contents) Aim(m *mirror.Mirror, to head.Tree) {
+	if c.aimedAt(to) == nil {
+		c.aimed[c.aims.Add(1)%2].Store(c.edgeTo(m, to))
+	}
+}
+
+func (c *Contents) aimedAt(to head.Tree) *edge {
+	for i := range c.aimed {
+		if e := c.aimed[i].Load(); e != nil && e.to == to {
+			return e
+		}
+	}
+	return nil
+}
 
 // edgeTo returns nil unless the contents and the edge add up to the tree.
 func (c *Contents) edgeTo(m *mirror.Mirror, to head.Tree) *edge {
-	if e := c.aimed.Load(); e != nil && e.to == to {
+	if e := c.aimedAt(to); e != nil {
 		return e
 	}
 	if to.N == 0 {
