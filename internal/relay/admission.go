@@ -30,8 +30,8 @@ const (
 	leastPace = 20
 	// A client that has lately added fewHeads more than others brings bulk.
 	fewHeads = 64
-	// Heads that got "retry" unread are read only as the road takes them, spooledWork ahead. More would make new clients wait.
-	spooledWork = 2 * time.Second
+	// Heads that got "retry" unread are read only as the road takes them, spooledWork ahead. That outlasts a trip, so an idle road's pace can rise.
+	spooledWork = 10 * time.Second
 	// The spool has one part in spoolShare of the disk budget.
 	spoolShare = 4
 )

@@ -69,7 +69,7 @@ func TestAFloodThatOvershootsItsHalfKeepsNobodyElseOut(t *testing.T) {
 
 func TestUnreadHeadsAreTakenOnlyAsTheRoadTakesThem(t *testing.T) {
 	inWorld(t, roomyBudget, func(t *testing.T, w *world) {
-		const pace, lead = 50, 100
+		const pace, lead = 10, 100
 		load := mix.Load{Waiting: 1e7, WaitingBulk: 1e7, Pace: pace, HasRoad: true}
 		w.door.load = func() mix.Load { return load }
 		for spare, want := range map[int]bool{lead - 1: true, lead: false, 1e7: false} {

@@ -11,8 +11,8 @@ import (
 // A head that was turned away unread may be a fork whose client never comes back. It waits in the pool (pool.go)
 // for one reader, which looks it up in the almanac, checks it, and gives it to the mix.
 const (
-	// The reader has one part in calmParts of a core. It has one in pressedParts while clients are turned
-	// away, and for a flooder's heads. Each head that it reads costs the road several times as much again.
+	// The reader has one part in calmParts of a core. It has one in pressedParts while clients wait or are
+	// turned away, and for a flooder's heads. Each head that it reads costs the road several times as much again.
 	calmParts, pressedParts = 6, 48
 	// A look-up counts as lookUpWork. Its own time is mostly a wait, if pages are not in memory.
 	lookUpWork = 15 * time.Microsecond

@@ -84,3 +84,28 @@ func TestLookUpsInTheAlmanacDoNotStarveTheHeadsThatAreReadLate(t *testing.T) {
 		backend.wantCalls(t, repeat("Mix 3 5", clients)...)
 	})
 }
+
+func TestTheSpoolsReaderGivesWayBeforeAnybodyIsTurnedAway(t *testing.T) {
+	readInASecond := func(wait time.Duration) (heads int) {
+		bubble.Test(t, func(t *testing.T) {
+			backend := slowBackend{newFakeBackend()}
+			f := newFront(t.Context(), Config{Backend: backend})
+			for range 5000 {
+				backend.spool.Add(pack([]*item{{raw: note(2)}}))
+			}
+			startReader(t, f.desk)
+			for range 100 {
+				if f.porch.noteWait(socketState{silent: wait}) {
+					t.Fatalf("a connection is late after %v", wait)
+				}
+				time.Sleep(100 * time.Millisecond)
+			}
+			calls, _ := backend.takeCalls()
+			heads = len(calls) / 10
+		})
+		return heads
+	}
+	if calm, pressed := readInASecond(crowdedWait/2), readInASecond(2*crowdedWait); calm < 150 || pressed == 0 || pressed > 40 {
+		t.Errorf("at a millisecond each, %d heads were read a second, and %d while connections waited", calm, pressed)
+	}
+}

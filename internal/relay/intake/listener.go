@@ -89,7 +89,7 @@ func (l *listener) Accept() (net.Conn, error) {
 			time.Sleep(acceptBackoff) // out of descriptors or memory, which passes
 			continue
 		}
-		c := &conn{Conn: socket, listener: l, late: l.porch != nil && hasQueued(socket) && stateOf(socket).isLate()}
+		c := &conn{Conn: socket, listener: l, late: l.porch != nil && hasQueued(socket) && l.porch.noteWait(stateOf(socket))}
 		if addr, ok := socket.RemoteAddr().(*net.TCPAddr); ok {
 			c.peer = visitor.Plain(addr.AddrPort().Addr())
 		}

@@ -95,7 +95,7 @@ type pool struct {
 	mu    sync.Mutex
 	free  int
 	lines [lowest + 1][]batch
-	// pressedAt is when a light source was last turned away.
+	// pressedAt is when a light source was last turned away, or a connection waited.
 	pressedAt time.Time
 	// kept remembers recent hand-ins, so that a client's next tries are not kept again. It may forget any.
 	kept []recent
@@ -228,7 +228,13 @@ func (p *pool) isEmpty() bool {
 	return p.spool.Bytes() == 0 && !slices.ContainsFunc(p.lines[:], func(line []batch) bool { return len(line) > 0 })
 }
 
-// isPressed reports whether the door is turning ordinary clients away.
+func (p *pool) press() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.pressedAt = time.Now()
+}
+
+// isPressed reports whether ordinary clients wait at the door, or are turned away.
 func (p *pool) isPressed() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()

@@ -60,6 +60,14 @@ func (p *porch) noteExcess() {
 	p.restedAt = time.Now().Add(owed + wordsInterval)
 }
 
+// noteWait reports whether a connection is late. Long before that, the reader of turned-away heads gives way, or it would cause more of those.
+func (p *porch) noteWait(s socketState) (isLate bool) {
+	if d := p.front.desk; d != nil && s.silent > crowdedWait {
+		d.late.press()
+	}
+	return s.isLate()
+}
+
 // isOpen is false for a nil porch.
 func (p *porch) isOpen() bool {
 	if p == nil {
