@@ -167,7 +167,7 @@ func (f *front) route(request *fasthttp.RequestCtx, x *exchange) (read bool) {
 	case string(path) != api.PollenPath:
 		f.serveOther(request, x)
 	case request.IsGet() || request.IsHead():
-		x.answer = append(x.begin(http.StatusOK, "text/plain; charset=utf-8"), f.desk.snapshot().checkpoints...)
+		x.answer = append(x.begin(http.StatusOK, "text/plain; charset=utf-8"), f.desk.snapshot().checkpoints()...)
 	default:
 		x.failMethod("GET, HEAD")
 	}

@@ -1,7 +1,9 @@
 package intake
 
 import (
+	"bytes"
 	"cmp"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -21,11 +23,11 @@ type snapshot struct {
 	pollen *Pollen
 	built  time.Time
 
-	checkpoints  []byte   // the body of GET /v1/pollen
-	notes        [][]byte // of each grain, as JSON strings
-	forkedMember []byte   // ,"forked":[...] and the members of api.News
-	sthsMember   []byte   // ,"sths":[...]
-	v1Member     []byte   // ,"v1":[...]
+	checkpoints  func() []byte // the body of GET /v1/pollen, which few ask for
+	notes        [][]byte      // of each grain, as JSON strings
+	forkedMember []byte        // ,"forked":[...] and the members of api.News
+	sthsMember   []byte        // ,"sths":[...]
+	v1Member     []byte        // ,"v1":[...]
 }
 
 var (
@@ -44,18 +46,28 @@ func (d *desk) fullSnapshot() *snapshot {
 func cached(last *atomic.Pointer[snapshot], pollen *Pollen) *snapshot {
 	s := last.Load()
 	if s == nil || s.pollen != pollen || time.Since(s.built) > snapshotLife {
-		s = newSnapshot(pollen, time.Now())
+		s = newSnapshot(pollen, cmp.Or(s, &noPollen), time.Now())
 		last.Store(s)
 	}
 	return s
 }
 
-func newSnapshot(pollen *Pollen, now time.Time) *snapshot {
-	s := &snapshot{pollen: pollen, built: now}
+// newSnapshot takes from the last what has not changed, which is all grains but a few.
+func newSnapshot(pollen *Pollen, last *snapshot, now time.Time) *snapshot {
+	s := &snapshot{pollen: pollen, built: now, notes: make([][]byte, len(pollen.Grains))}
+	s.checkpoints = sync.OnceValue(func() (body []byte) {
+		for _, grain := range pollen.Grains {
+			body = append(body, head.InSeries(grain.Note)...)
+		}
+		return body
+	})
 	sths := []head.STH{}
-	for _, grain := range pollen.Grains {
-		s.checkpoints = append(s.checkpoints, head.InSeries(grain.Note)...)
-		s.notes = append(s.notes, appendJSON(nil, string(grain.Note)))
+	for i, grain := range pollen.Grains {
+		if i < len(last.notes) && bytes.Equal(last.pollen.Grains[i].Note, grain.Note) {
+			s.notes[i] = last.notes[i]
+		} else {
+			s.notes[i] = appendJSON(nil, string(grain.Note))
+		}
 		if sth, ok := grain.Head.STH(); ok {
 			if signed, _ := grain.Head.Timestamp(); now.Sub(signed) < ctFreshness {
 				sths = append(sths, sth)
