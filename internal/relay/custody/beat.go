@@ -10,9 +10,6 @@ import "time"
 // answer bring nobody, and the silence after them shows that.
 const (
 	beat = 250 * time.Millisecond
-	// Relays with under fewHandIns a beat send most parcels, for few of the clients. They take
-	// every other beat if their custodians are far or busy.
-	fewHandIns, slowBeat = 8, 2 * beat
 	// fullParcel is how many hand-ins wait for no beat.
 	fullParcel = 48
 	// The rate is taken over trafficSpan, and is steady from steadyHandIns in that time.
@@ -72,14 +69,6 @@ func (t *traffic) mayHold() bool {
 		return false
 	}
 	return t.gap > 0
-}
-
-// period is the time between this relay's beats.
-func (t *traffic) period(flight time.Duration) time.Duration {
-	if flight >= minGather && fewHandIns*t.gap > beat {
-		return slowBeat
-	}
-	return beat
 }
 
 // giveUpAt is when the present wait will have been in vain.

@@ -104,7 +104,7 @@ func TestCustodyOfFourHundredRelaysStaysUnderItsCeilings(t *testing.T) {
 			name string
 			// rate is the hand-ins that are sealed, and the others are ceilings for a relay. All are for a second.
 			rate, frames, syncs float64
-		}{{"idle", 0, 10.5, 1}, {"mature", 200, 17, 4}, {"cold", 11_000, 50, 7}} {
+		}{{"idle", 0, 10.5, 1}, {"mature", 200, 17, 4}, {"cold", 11_000, 65, 9}} {
 			took := make([][]time.Duration, relays)
 			var loads sync.WaitGroup
 			for rank, name := range names {
@@ -139,7 +139,7 @@ func TestCustodyOfFourHundredRelaysStaysUnderItsCeilings(t *testing.T) {
 			if all := slices.Sorted(slices.Values(slices.Concat(took...))); len(all) > 0 {
 				half, most, worst := all[len(all)/2], all[len(all)*99/100], all[len(all)-1]
 				t.Logf("%s: half of the seals took %v, and 99%% %v", c.name, half.Round(time.Millisecond), most.Round(time.Millisecond))
-				if half > beat || worst > slowBeat+beat {
+				if half > beat || worst > 2*beat {
 					t.Errorf("%s: half took %v, and the worst %v", c.name, half, worst)
 				}
 			}

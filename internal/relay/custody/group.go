@@ -167,7 +167,7 @@ func (g *grouper) gather(ctx context.Context, until time.Time) {
 func (g *grouper) isFull() bool { return len(g.queue) > 1 || g.queue[0].handIns >= fullParcel }
 
 // hold lets the first group wait for the next beat while that gathers hand-ins, and reports whether the beat came.
-func (g *grouper) hold(ctx context.Context, flight time.Duration) (onBeat bool) {
+func (g *grouper) hold(ctx context.Context) (onBeat bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if len(g.queue) == 0 || !g.traffic.mayHold() {
@@ -175,7 +175,7 @@ func (g *grouper) hold(ctx context.Context, flight time.Duration) (onBeat bool) 
 	}
 	g.holding = true
 	defer func() { g.holding = false }()
-	for beatAt := time.Now().Add(clock.UntilBeat(g.traffic.period(flight))); !g.isFull() && ctx.Err() == nil; {
+	for beatAt := time.Now().Add(clock.UntilBeat(beat)); !g.isFull() && ctx.Err() == nil; {
 		end := g.traffic.giveUpAt()
 		if onBeat = !end.Before(beatAt); onBeat {
 			end = beatAt
@@ -209,11 +209,10 @@ func (g *grouper) run(ctx context.Context, usualDelay func() time.Duration, comm
 	defer g.stop()
 	var paidAt, leftAt time.Time
 	for ctx.Err() == nil {
-		flight := usualDelay()
-		if flight >= minGather {
+		if flight := usualDelay(); flight >= minGather {
 			g.gather(ctx, leftAt.Add(min(flight, maxGather)))
 		}
-		onBeat := g.hold(ctx, flight)
+		onBeat := g.hold(ctx)
 		group := g.next()
 		if group == nil {
 			g.wake.Wait(ctx, time.Hour)

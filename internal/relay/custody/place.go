@@ -238,7 +238,7 @@ func (o *owner) waitLimit(reseal bool) time.Duration {
 	if reseal {
 		least, most = max(least, min(callTimeout, paceOf(o.env).lease/3)), longestReseal
 	}
-	return min(max(delaysOfSilence*o.epochDelays.usual()+slowBeat, least), most)
+	return min(max(delaysOfSilence*o.epochDelays.usual()+beat, least), most)
 }
 
 func (p *placement) timeLeft() time.Duration { return p.limit - time.Since(p.began) }
