@@ -102,14 +102,14 @@ func (p *pursuit) hearsByDetour(ctx context.Context) bool {
 	d := p.env.Directory.Get()
 	ways := slices.DeleteFunc(slices.Clone(d.After(p.account.name, directory.Relay)), func(n directory.Node) bool { return n.Name == p.env.Self })
 	heard := false
-	callEach(peer.Brief(ctx), p.env, p.probeTimeout(), Detour, namesOf(firstOf(ways, sizesOf(d).Copies)), request, func(_ string, reply DetourReply, err error) {
-		if err == nil && owner.Signed(reply.message(request), reply.Signature) {
+	for _, reply := range callEach(ctx, p.env, p.probeTimeout(), Detour, namesOf(firstOf(ways, sizesOf(d).Copies)), request) {
+		if owner.Signed(reply.message(request), reply.Signature) {
 			heard = true
 			p.release(p.account, reply.Free)
 			p.mu.Lock()
-			defer p.mu.Unlock()
 			p.noteWork(p.account)
+			p.mu.Unlock()
 		}
-	})
+	}
 	return heard
 }

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"keelstone.example/treepollen/internal/machine/clock"
-	"keelstone.example/treepollen/internal/machine/peer"
 )
 
 // A silent owner cannot say what a disk has lost. Its other custodians can, so a relay
@@ -57,7 +56,7 @@ func (o *owner) hasYetToSeal(parcels map[Name]bool) bool {
 
 // askFellows notes which of them have parcels that this disk lacks. One that is silent keeps
 // its last answer, unless the wait has been long and others answer.
-func (v *vault) askFellows(ctx context.Context, t tenant, ahead map[string]bool, long bool) {
+func (v *vault) askFellows(ctx context.Context, t tenant, ahead map[string]CompareReply, long bool) {
 	request := CompareRequest{Name: t.name, Owner: t.key, Up: time.Since(v.began)}
 	v.mu.Lock()
 	for _, a := range v.accountsOf(t) {
@@ -65,24 +64,19 @@ func (v *vault) askFellows(ctx context.Context, t tenant, ahead map[string]bool,
 		request.Held = firstOf(slices.Concat(request.Held, parcels, keys), maxParcels)
 	}
 	v.mu.Unlock()
-	answers := map[string]bool{}
-	fellows := namesOf(Custodians(v.env.Directory.Get(), t.name))
-	callEach(peer.Brief(ctx), v.env, fellowTimeout, Compare, fellows, request, func(fellow string, reply CompareReply, err error) {
-		if err == nil && fellow != v.env.Self {
-			answers[fellow] = reply.Lacking
-		}
-	})
+	answers := maps.Collect(callEach(ctx, v.env, fellowTimeout, Compare, namesOf(Custodians(v.env.Directory.Get(), t.name)), request))
+	delete(answers, v.env.Self)
 	if long && len(answers) > 0 {
 		clear(ahead)
 	}
 	maps.Copy(ahead, answers)
-	maps.DeleteFunc(ahead, func(_ string, lacking bool) bool { return !lacking })
+	maps.DeleteFunc(ahead, func(_ string, reply CompareReply) bool { return !reply.Lacking })
 }
 
 // awaitHeirs returns once a silent owner is back or removed, or the greetings are over and its heirs have sealed
 // what this disk lacks. Any fellow is believed at first, and more than may lie for good.
 func (v *vault) awaitHeirs(ctx context.Context, t tenant, greetingsOver <-chan struct{}) {
-	began, pace, ahead := time.Now(), paceOf(v.env), map[string]bool{}
+	began, pace, ahead := time.Now(), paceOf(v.env), map[string]CompareReply{}
 	v.setBereft(t.name, true)
 	defer v.setBereft(t.name, false)
 	for v.isListed(t) && clock.SleepOrWake(ctx, pace.lease/12, greetingsOver) {

@@ -263,16 +263,11 @@ func (p *pursuit) isConnected(ctx context.Context) bool {
 	return len(auditors) == 0 || p.anyAnswers(ctx, auditors, 2*p.probeTimeout())
 }
 
-func (p *pursuit) anyAnswers(ctx context.Context, names []string, limit time.Duration) (answered bool) {
-	ctx, done := context.WithCancel(peer.Brief(ctx))
-	defer done()
-	callEach(ctx, p.env, limit, Probe, names, Empty{}, func(_ string, _ Empty, err error) {
-		if err == nil {
-			answered = true
-			done()
-		}
-	})
-	return answered
+func (p *pursuit) anyAnswers(ctx context.Context, names []string, limit time.Duration) bool {
+	for range callEach(ctx, p.env, limit, Probe, names, Empty{}) {
+		return true
+	}
+	return false
 }
 
 // probeTimeout starts short, for exposure time, and grows in case the network is only slow.

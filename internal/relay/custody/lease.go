@@ -145,8 +145,9 @@ func (o *owner) takeLeave(ctx context.Context) {
 	custodians := slices.Collect(maps.Keys(o.links))
 	o.mu.Unlock()
 	request := LeaseRequest{Owner: ownerKeyOf(o.env.Key), Leaving: true, Stalled: true}
-	// One that does not hear it counts the usual lease.
-	callEach(context.WithoutCancel(ctx), o.env, leaveTimeout, Lease, custodians, request, func(string, LeaseReply, error) {})
+	for range callEach(context.WithoutCancel(ctx), o.env, leaveTimeout, Lease, custodians, request) {
+		continue // One that does not hear it counts the usual lease.
+	}
 }
 
 // strikeMissing stops counting the copies and shares that a relay confirmed before it

@@ -2,7 +2,7 @@ package custody
 
 import (
 	"context"
-	"sync"
+	"iter"
 	"time"
 
 	"keelstone.example/treepollen/internal/machine/host"
@@ -191,21 +191,13 @@ func call[Request, Reply any](ctx context.Context, env host.Env, limit time.Dura
 	return method.Call(ctx, env.Net, to, request)
 }
 
-// callEach makes one call to each of the nodes at once, and gives take their outcomes one by one.
+// callEach makes one call to each of the nodes at once, and yields the replies as they come.
 func callEach[Request, Reply any](ctx context.Context, env host.Env, limit time.Duration,
-	method peer.Method[Request, Reply], nodes []string, request Request, take func(from string, reply Reply, err error),
-) {
-	var mu sync.Mutex
-	var calls sync.WaitGroup
-	for _, name := range nodes {
-		calls.Go(func() {
-			reply, err := call(ctx, env, limit, method, name, request)
-			mu.Lock()
-			defer mu.Unlock()
-			take(name, reply, err)
-		})
-	}
-	calls.Wait()
+	method peer.Method[Request, Reply], nodes []string, request Request,
+) iter.Seq2[string, Reply] {
+	return peer.Gather(peer.Brief(ctx), nodes, func(ctx context.Context, name string) (Reply, error) {
+		return call(ctx, env, limit, method, name, request)
+	})
 }
 
 type loopback struct{ mux *peer.Mux }

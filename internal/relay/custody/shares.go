@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"keelstone.example/treepollen/internal/machine/clock"
-	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/shared/directory"
 )
 
@@ -160,8 +159,6 @@ func (p *pursuit) awaitedHolders(d *directory.Directory) []string {
 
 // askForShares waits for no holder once all keys are complete.
 func (p *pursuit) askForShares(ctx context.Context, holders []string) {
-	ctx, done := context.WithCancel(peer.Brief(ctx))
-	defer done()
 	if p.firstAskedAt.IsZero() {
 		p.firstAskedAt, p.undecided = time.Now(), map[string]bool{}
 	}
@@ -169,17 +166,22 @@ func (p *pursuit) askForShares(ctx context.Context, holders []string) {
 	if p.isListed(p.account.tenant) {
 		request.Lapsed = time.Since(p.firstAskedAt)
 	}
-	callEach(ctx, p.env, p.probeTimeout(), Reveal, holders, request, func(name string, reply RevealReply, err error) {
+	for _, name := range holders { // The next round asks the silent ones again.
 		delete(p.undecided, name)
-		if _, listed := relayNamed(p.env.Directory.Get(), name); listed && (err != nil || reply.Undecided) {
-			p.undecided[name] = true // The next round asks again.
+		if _, listed := relayNamed(p.env.Directory.Get(), name); listed {
+			p.undecided[name] = true
+		}
+	}
+	for name, reply := range callEach(ctx, p.env, p.probeTimeout(), Reveal, holders, request) {
+		if !reply.Undecided {
+			delete(p.undecided, name)
 		}
 		if reply.Holds && !slices.Contains(p.far, name) {
 			p.far = append(p.far, name)
 		}
 		p.add(firstOf(reply.Shares, len(request.Keys)))
 		if len(p.missing) == 0 {
-			done()
+			return
 		}
-	})
+	}
 }
