@@ -4,6 +4,9 @@ import (
 	"encoding/binary"
 
 	"github.com/fxamacker/cbor/v2"
+
+	"keelstone.example/treepollen/internal/machine/peer"
+	"keelstone.example/treepollen/internal/shared/replica"
 )
 
 // Values are CBOR, and nearly all of it is byte strings. Those are read and written here, without a copy
@@ -74,4 +77,27 @@ func appendItem(dst, item []byte) []byte {
 		return append(dst, cborNull)
 	}
 	return append(dst, item...)
+}
+
+// pushed records point into their request, so nothing may keep them after the reply.
+type pushed []replica.Record
+
+func (p *pushed) UnmarshalCBOR(data []byte) error {
+	records, err := peer.Parse[[]struct {
+		Key   view `cbor:"k"`
+		Value view `cbor:"v"`
+	}](data)
+	*p = make(pushed, len(records))
+	for i, r := range records {
+		(*p)[i] = replica.Record{Key: r.Key, Value: r.Value}
+	}
+	return err
+}
+
+// view is empty for anything but a byte string, and such a record does not verify.
+type view []byte
+
+func (v *view) UnmarshalCBOR(data []byte) error {
+	*v, _, _ = cutBytes(data)
+	return nil
 }

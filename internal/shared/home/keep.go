@@ -21,7 +21,7 @@ import (
 const keep peer.Method[push, shortfall] = "home.keep"
 
 type push struct {
-	Records []replica.Record
+	Records pushed
 	// Known has the digests, end to end, of records that the holder need only confirm.
 	Known []byte `cbor:",omitempty"`
 	// Shards are those of the heads whose receipts wait for the answer.
@@ -47,6 +47,8 @@ const (
 	// relayLimit is short, since a relay may stall on purpose.
 	relayLimit  = 2 * time.Second
 	maxTransfer = 512 << 10
+	// A push that nothing waits for goes in smaller messages, whose buffers package peer uses again.
+	maxUnhurried = 256<<10 - segmentBytes - 16<<10
 )
 
 // Judged is a head with its proof, if it has one.
@@ -331,9 +333,13 @@ func (k *Holder) limitCall(ctx context.Context, to string, limit time.Duration) 
 
 // send makes messages of a push, and stops at the first that fails.
 func (k *Holder) send(ctx context.Context, to string, p push, limit time.Duration) (total shortfall, err error) {
+	most := maxTransfer
+	if p.Unhurried {
+		most = maxUnhurried
+	}
 	for all, first := p.Records, 0; first < len(all) || len(p.Known) > 0; first, p.Known = first+len(p.Records), nil {
 		end := first
-		for size := 0; end < len(all) && size < maxTransfer; end++ {
+		for size := 0; end < len(all) && size < most; end++ {
 			size += len(all[end].Value)
 		}
 		p.Records = all[first:end]

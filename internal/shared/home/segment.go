@@ -30,7 +30,7 @@ const (
 	// bucketBits puts about an hour's segments in one bucket, so that busy holders differ in few.
 	bucketBits = 12
 	// segmentBytes of heads end a segment.
-	segmentBytes = 256 << 10
+	segmentBytes = 64 << 10
 )
 
 func isSegment(key []byte) bool { return len(key) == segmentKeySize }
