@@ -187,7 +187,6 @@ func (k *Holder) keepAtAuditors(ctx context.Context, l *layout, errands []*erran
 	var syncing sync.WaitGroup
 	defer must.Wait(&syncing)
 	syncing.Go(k.sync)
-	syncing.Go(func() { k.sendSegments(ctx, l, offered) })
 	k.spread(ctx, l, errands, directory.Auditor, func(e *errand) int {
 		if bytes.IndexByte(l.own, e.Key[0]) >= 0 {
 			return Copies
@@ -195,22 +194,6 @@ func (k *Holder) keepAtAuditors(ctx context.Context, l *layout, errands []*erran
 		k.peers.standIn()
 		return Copies + 1
 	})
-}
-
-// sendSegments has a receipt wait until one honest relay has synced its head.
-func (k *Holder) sendSegments(ctx context.Context, l *layout, errands []*errand) {
-	var records []replica.Record
-	for _, e := range errands {
-		if e.gained && e.inBulk {
-			records = append(records, e.Record)
-		}
-	}
-	segments := k.seal(records)
-	for _, e := range segments {
-		e.began = time.Now()
-	}
-	k.spread(ctx, l, segments, directory.Relay, func(*errand) int { return 1 + l.edition.Liars })
-	k.post(segments)
 }
 
 // countOwnCopies waits out this auditor's promises, unless the others' copies suffice.

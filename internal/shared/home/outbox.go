@@ -51,9 +51,15 @@ func (k *Holder) emptyOutbox(ctx context.Context) {
 		errands := o.errands
 		o.errands = nil
 		o.mu.Unlock()
+		var inBulk []replica.Record
+		for _, e := range errands {
+			if e.inBulk {
+				inBulk = append(inBulk, e.Record)
+			}
+		}
 		k.stampErrands(slices.DeleteFunc(slices.Clone(errands), (*errand).isOnlyInBulk))
 		slices.SortFunc(errands, func(a, b *errand) int { return cmp.Compare(a.Key[0], b.Key[0]) })
-		for _, to := range k.enqueue(errands) {
+		for _, to := range k.enqueue(append(errands, k.seal(inBulk)...)) {
 			sending.Go(func() { k.drain(ctx, to) })
 		}
 	}
