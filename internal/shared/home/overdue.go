@@ -56,7 +56,11 @@ func (k *Holder) postOverdue(until int64) bool {
 	var oldest int64
 	missing, count := map[byte]map[feed.Key]bool{}, 0
 	k.env.Store.Scan(duePrefix, slices.Concat(duePrefix, kv.Uint(until+1)), func(note, names []byte) bool {
-		if done.Delete(slices.Clone(note)); oldest == 0 {
+		if len(note) != len(duePrefix)+2*8 { // A record's key may begin alike.
+			return true
+		}
+		done.Delete(slices.Clone(note))
+		if oldest == 0 {
 			oldest = int64(binary.BigEndian.Uint64(note[len(duePrefix):]))
 		}
 		for key := range keysIn(names) {

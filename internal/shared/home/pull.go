@@ -112,7 +112,7 @@ func (k *Holder) step(ctx context.Context, name string, p *replica.Pull, s *siev
 	}
 	endTurn := k.awaitTurn(request, reply)
 	// After a partition or an edition, several peers bring the same records at once.
-	brought := len(reply.Records)
+	brought := k.timeToCheck(reply.Records...)
 	var void []replica.Record
 	if reply.Records, void, err = k.sift(ctx, name, slices.DeleteFunc(reply.Records, k.has), endTurn); err != nil {
 		endTurn()
@@ -120,7 +120,7 @@ func (k *Holder) step(ctx context.Context, name string, p *replica.Pull, s *siev
 		k.locked(p.Fail)
 		return false, err
 	}
-	wasted := time.Duration(brought-len(reply.Records)) * checkTime
+	wasted := brought - k.timeToCheck(reply.Records...)
 	put := func(offers []replica.Offer) {
 		refills := k.room.spent && k.refillsForAbsentAuditors(name, request.Fetch)
 		offered := k.countedOn(name, offers, refills)
@@ -131,28 +131,49 @@ func (k *Holder) step(ctx context.Context, name string, p *replica.Pull, s *siev
 			k.refused[name] += refused
 		}
 	}
-	var proofs []replica.Record
-	for i, o := range k.take(ctx, name, reply.Records, put, endTurn) {
-		if !o.Gained {
-			wasted += checkTime
-		} else if !isSegment(o.Key) {
-			k.pulled.Add(1)
-		}
-		if o.Err == nil && !isProven(reply.Records[i].Value) && isProven(o.Value) {
-			proofs = append(proofs, o.Record)
-		}
-	}
-	// A relay asks auditors for no single proven head, so it would keep its own without a proof.
-	if len(proofs) > 0 && !k.room.isLimited() && !k.layout().isAuditor(name) {
-		if _, failure := k.send(ctx, name, push{Records: k.stamp(proofs), Repeats: true}, relayLimit); err == nil && failure != nil {
-			return false, failure
+	offers := k.take(ctx, name, reply.Records, put, endTurn)
+	for i, o := range offers {
+		if o.Gained {
+			k.pulled.Add(int64(headsIn(o.Record)))
+		} else {
+			wasted += k.timeToCheck(reply.Records[i])
 		}
 	}
 	k.charge(name, wasted)
 	if err != nil && !errors.Is(err, replica.ErrChanged) {
 		k.env.Bans.Forged(name)
 	}
+	if err == nil {
+		err = k.returnProofs(ctx, name, reply.Records, offers)
+	}
 	return err == nil, err
+}
+
+// returnProofs gives a relay the proofs that its records lack, since it asks auditors for no single proven head.
+// The offers have what this auditor made of those records.
+func (k *Holder) returnProofs(ctx context.Context, to string, records []replica.Record, offers []replica.Offer) error {
+	if k.room.isLimited() || k.layout().isAuditor(to) {
+		return nil
+	}
+	var proofs []replica.Record
+	for i, o := range offers {
+		if o.Err == nil && !isProven(records[i].Value) && isProven(o.Value) {
+			proofs = append(proofs, o.Record)
+		}
+	}
+	_, err := k.send(ctx, to, push{Records: k.stamp(proofs), Repeats: true}, relayLimit)
+	return err
+}
+
+// timeToCheck counts each head of a segment at an auditor, which may open it.
+func (k *Holder) timeToCheck(records ...replica.Record) (total time.Duration) {
+	for _, r := range records {
+		total += checkTime
+		if isSegment(r.Key) && !k.room.isLimited() {
+			total += checkTime * time.Duration(headsIn(r))
+		}
+	}
+	return total
 }
 
 // awaitTurn has a node that serves verify one page at a time, so that receipts do not queue behind dozens.

@@ -83,6 +83,17 @@ func (s segment) records() (records []replica.Record) {
 	return records
 }
 
+// headsIn is zero for a header.
+func headsIn(r replica.Record) int {
+	if !isSegment(r.Key) {
+		return 1
+	}
+	if s, _ := parseSegment(r.Value); s.values != nil {
+		return len(s.names) / feed.KeySize
+	}
+	return 0
+}
+
 func segmentID(key, signed []byte) (id head.ID) {
 	hash := sha256.New()
 	hash.Write([]byte("treepollen segment 1\n"))
