@@ -16,6 +16,7 @@ import (
 	"keelstone.example/treepollen/internal/machine/host/hosttest"
 	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/machine/must"
+	"keelstone.example/treepollen/internal/shared/directory"
 	"keelstone.example/treepollen/internal/shared/entry"
 	"keelstone.example/treepollen/internal/shared/feed"
 	"keelstone.example/treepollen/internal/shared/replica"
@@ -169,6 +170,22 @@ func TestWhoeverOpensASegmentVerifiesItsHeads(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAnAuditorThatIsRemovedWhileItsHeadersComeIsNoForger(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		h := newHomes(t, 3, 4)
+		k, whole := h.holders["auditor-0"], newSegments([]replica.Record{recordOf(proven(log.Head(head.Tree{N: 1})))})[0]
+		s, _ := parseSegment(whole.Value)
+		h.offer(h.Amend(func(spec *directory.Spec) {
+			spec.Nodes = slices.DeleteFunc(spec.Nodes, func(n directory.Node) bool { return n.Name == "auditor-3" })
+		}))
+		header := replica.Record{Key: whole.Key, Value: s.header}
+		_, _, err := k.sift(t.Context(), "auditor-3", []replica.Record{header}, func() {})
+		if taking := h.bring("auditor-3", "auditor-0", header); err != nil || !errors.Is(taking, replica.ErrNotYet) {
+			t.Errorf("sifting gives %v, and taking %v", err, taking)
+		}
+	})
 }
 
 func TestARelayThatHasMissedAProofGetsIt(t *testing.T) {

@@ -15,7 +15,7 @@ import (
 // a liar's, and would keep the other as unproven, in the room of possible forks.
 func (k *Holder) isVoid(from string, offered replica.Record) bool {
 	l := k.layout()
-	if _, ok := parseSegment(offered.Value); ok && isSegment(offered.Key) {
+	if isSegment(offered.Key) && headsIn(offered) > 0 { // A header may come from an auditor that has just been removed.
 		return !l.isAuditor(from) && k.signerOf(l, offered) == ""
 	}
 	if !k.room.isLimited() || l.isAuditor(from) || len(l.Auditors()) < Copies {
