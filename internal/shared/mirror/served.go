@@ -80,14 +80,21 @@ func (m *Mirror) IsAnswered() bool {
 }
 
 // FallsShortOf asks the log for its head at once, and reports whether that is smaller than size.
-// It reports false without asking if the log fails, limits its rate, or has been asked too often.
+// It reports false without asking if the log fails, limits its rate, or has been asked too often. A stale answer says nothing either.
 func (m *Mirror) FallsShortOf(ctx context.Context, size int64) bool {
 	log, err := m.askable()
 	if err != nil || !m.IsAnswered() || m.source(log).IsLimited() || !m.extraPolls.Allow() {
 		return false
 	}
 	latest, err := m.AskLatest(ctx)
-	return err == nil && latest.Size() < size
+	if err != nil {
+		return false
+	}
+	m.Expect(latest.Size()) // Where front ends answer in turn, this request may have taken a poll's fresh answer.
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	isStale := latest.Size() < max(m.served.largest, m.served.elsewhere)
+	return !isStale && latest.Size() < size
 }
 
 // StandsStill reports whether the log answers polls, and has shown no growth to those of several intervals.
@@ -127,7 +134,7 @@ func (m *Mirror) Waiting() time.Duration {
 	return 0
 }
 
-// Expect says that the log has served a size to another auditor.
+// Expect says that the log has served a size, though not to this auditor's polls.
 func (m *Mirror) Expect(size int64) {
 	m.mu.Lock()
 	defer m.mu.Unlock()

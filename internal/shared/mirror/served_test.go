@@ -18,6 +18,11 @@ func TestOnlyALogThatAnswersIsAskedWhetherItFallsShortAndOnlyNowAndThen(t *testi
 		if auditor.FallsShortOf(t.Context(), 1010) || !auditor.FallsShortOf(t.Context(), 1011) {
 			t.Error("want the size that the log serves now")
 		}
+		auditor.Expect(1020)
+		if auditor.FallsShortOf(t.Context(), 1021) {
+			t.Error("an answer counts though another auditor has had a newer one")
+		}
+		w.log.Grow(10)
 		flood := func() (asked int64, short bool) {
 			before := requests.Load()
 			for range 100 {
