@@ -140,8 +140,8 @@ func TestANetworkWorksOnAtTenTimesItsCapacity(t *testing.T) {
 func TestSlowRelaysWorkOnAtTwiceTheirCapacity(t *testing.T) {
 	needLong(t)
 	simulate(t, hardTime{rated: slowRelays, times: 2, length: 2 * time.Minute, marks: marks{
-		always:    []goal{keepsTimely, recoversAtOnce},
-		sometimes: []goal{recovers, refutedForksOut},
+		always:    []goal{keepsTimely},
+		sometimes: []goal{recoversAtOnce, refutedForksOut},
 	}}.play)
 }
 

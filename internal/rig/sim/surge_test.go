@@ -25,7 +25,7 @@ var (
 	wholeNetwork = rated{surgeNetwork{relayCount: 8, auditorCount: 5, busiestRelay: 30, otherRelays: 30, eachAuditor: 35}, capacity{55, 160}}
 	longSlices   = rated{surgeNetwork{relayCount: 8, auditorCount: 5, busiestRelay: 30, otherRelays: 30, eachAuditor: 35, longSlices: true}, capacity{55, 160}}
 	// Its relays are the limit.
-	slowRelays  = rated{surgeNetwork{relayCount: 8, auditorCount: 5, busiestRelay: 50, otherRelays: 50, eachAuditor: 15}, capacity{55, 155}}
+	slowRelays  = rated{surgeNetwork{relayCount: 8, auditorCount: 5, busiestRelay: 50, otherRelays: 50, eachAuditor: 15}, capacity{70, 200}}
 	oneRelay    = rated{surgeNetwork{relayCount: 8, auditorCount: 5, busiestRelay: 40, otherRelays: 10, eachAuditor: 10, oneRelay: true}, capacity{45, 130}}
 	matureRelay = rated{surgeNetwork{relayCount: 8, auditorCount: 5, busiestRelay: 60, otherRelays: 10, eachAuditor: 10, oneRelay: true, mature: true}, capacity{85, 0}}
 )
