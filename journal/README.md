@@ -9,6 +9,7 @@ Stricter checks found those with R, and following leads or testing fixes those w
 
 | Id | What happens | State | Test | Journal |
 |---|---|---|---|---|
+| K1000 | A log that hands out tags only while the pool of carriers has the most colluders places 23.5% of them, not 20% | open | expected to fail: `TestNoHoursPoolHasMuchMoreThanItsShareOfColluders` (mixstudy) | [K1000](bugs/k1000-the-pools-worst-hour.md) |
 | K982 | The almanac's index has no share of a relay's memory, so a mature relay whose connections are full spends half its core on the collector | open; no fix tried | none: it shows only on real, full cores, with 4 GiB of pages | [K982](bugs/k982-almanac-has-no-share-of-memory.md) |
 | K981 | A log that allows ten requests a minute and says `Retry-After: 1` refuses about ten for each answer | open: one fix was tried | expected to fail: `TestALogThatAllowsTenRequestsAMinuteServesMostOfThem`, with too short a pause (sim) | [under load](logs-under-load.md#open) |
 | K951 | A site that cannot call out, and has an auditor but no crowd, keeps its forks until it can | open; no fix tried | expected to fail: `TestAForkGetsOutOfASiteThatHasAnAuditor` (sim) | [K951](bugs/k951-a-site-with-an-auditor.md) |

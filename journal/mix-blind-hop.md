@@ -1,7 +1,7 @@
 # The readable first hop against a blind one
 
 **Problem.** A carrier that can read a head learns its relay, so 5% of tags are given away for certain. Sealing each head to its exit with HPKE would end that.
-The blind hop is built in the study: its road (`-roads blind`), and its sealing and opening (`blind.go`, timed by `-cpu`). It has not run between real
+The blind hop was built in the study, as of 8f775043: its road (`-roads blind`), and its sealing and opening (`blind.go`, timed by `-cpu`). It has not run between real
 processes. The method is in [mix-rounds.md](mix-rounds.md). Popularity places 15.6%.
 
 | | readable | blind |

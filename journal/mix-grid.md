@@ -1,5 +1,7 @@
 # A grid of roads, and when to offer again
 
+[The narrow waist](the-narrow-waist.md) replaced the grid. Its last commit, with the study of it, is 8f775043.
+
 **Problem.** A carrier drew two exits for each step, to keep handshakes few. So heads of one carrier travelled together, and marked heads in the
 same part named the carrier, and with it 16 relays. With rounds and that road, a flooding log that hears from all auditors places 39.2% of tags.
 The method is in [mix-rounds.md](mix-rounds.md).

@@ -18,5 +18,7 @@ Shorter queues help, and do not cure it. What is left is a fork that the liar sw
 | That, and no guessed pace | 15; 23 s | 5 of 14 | 30 to 36 s |
 | That, and a wait of two trips everywhere, at 3% more work | 14.5; 21 s | 1 of 14 | 29 to 38 s |
 
+With [the narrow waist](../the-narrow-waist.md) it shows in five runs of eight, at 22 to 32 s, and the others take 12.5 to 14.5 s.
+
 **Test.** `TestOverloadMakesNoWorkAndHidesNoFork` and its twin of 480 nodes (sim) excuse this alone. They fail unless every refuted fork is out in 10 s, one old fork in 20 s and all in 80 s,
 and the backlog drains with three copies of each head.

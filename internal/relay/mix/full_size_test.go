@@ -26,7 +26,7 @@ type tally struct {
 }
 
 func (c *tally) note(from, to, name string, message []byte) {
-	role := func(node string) string { return node[:strings.Index(node, "-")] }
+	role := func(node string) string { return strings.TrimRight(node, "-0123456789") }
 	heads := 0
 	if name == runner.StreamName {
 		frame := must.Get(peer.Decode[runner.Frame](message))

@@ -7,7 +7,10 @@ import (
 	"testing"
 	"time"
 
+	"keelstone.example/treepollen/internal/machine/knownbug"
+	"keelstone.example/treepollen/internal/relay/mix"
 	"keelstone.example/treepollen/internal/shared/flow/runner"
+	"keelstone.example/treepollen/internal/shared/round"
 )
 
 func TestTheProductHidesFromAnAttackerThatBeatsLocalCrowds(t *testing.T) {
@@ -73,4 +76,23 @@ func TestAtHourlyTrafficTheProductMeetsItsGoalAndHidesMoreThanFixedCarriers(t *t
 	if weak := measure(s, worlds); weak.linked < 0.45 {
 		t.Errorf("with fixed carriers the guesser places only %.0f%% of tags", 100*weak.linked)
 	}
+}
+
+func TestNoHoursPoolHasMuchMoreThanItsShareOfColluders(t *testing.T) {
+	const draws = 10_000
+	w, err := newWorld(400, 20, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	roads, lot, colluding := mix.NewRoads(w.names, runner.PoolSize, runner.RoundCarriers, [32]byte{}), round.Lot{Turn: w.worstTurn(runner.PoolSize)}, 0
+	for range draws {
+		if w.colludes[w.number[roads.Carrier(lot, runner.Try{}, anyRelay)]] {
+			colluding++
+		}
+	}
+	var symptom error
+	if colluding > draws*6/100 {
+		symptom = fmt.Errorf("colluders carry %d of %d heads", colluding, draws)
+	}
+	knownbug.Expect(t, "K1000", symptom)
 }

@@ -267,3 +267,19 @@ func FuzzFrames(f *testing.F) {
 		})
 	})
 }
+
+func TestOnlyLinksThatNoHeadHasLongDrawnAreClosed(t *testing.T) {
+	simulate(t, func(t *testing.T, s simulation) {
+		r := s.runners["relay-0"]
+		for range 2 {
+			mustEnd(t, s.handIn("relay-0", false, usual, 40), 10*time.Second)
+			for _, want := range []bool{true, false} {
+				time.Sleep(idleLife * 2 / 3)
+				if r.CloseIdle(); r.Answers("relay-1") != want {
+					t.Fatalf("the link is open: %v", !want)
+				}
+			}
+			time.Sleep(failureLife)
+		}
+	})
+}
