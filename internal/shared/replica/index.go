@@ -86,19 +86,35 @@ func within(scan scanner, prefix, from, to []byte) iter.Seq2[[]byte, []byte] {
 	}
 }
 
-// scanSpan passes over some of what is below the floors of a fetch.
+// scanSpan passes over some of what is below the floors of a fetch. A new scan costs far more than
+// a step, so one goes on into the next bucket unless that is more than longestGap keys away.
 func (r *Replica) scanSpan(scan scanner, f Fetch) iter.Seq2[[]byte, []byte] {
+	const longestGap = 4
 	return func(yield func(key, value []byte) bool) {
 		r.read(f.Span.Shard)
-		for _, bucket := range f.Span.Buckets {
-			from, to := r.shards[f.Span.Shard].buckets[bucket].narrow(f, bucket)
-			if from == nil {
-				continue
+		var from, to []byte
+		left := f.Span.Buckets
+		nextBucket := func() {
+			for from = nil; from == nil && len(left) > 0; left = left[1:] {
+				from, to = r.shards[f.Span.Shard].buckets[left[0]].narrow(f, left[0])
 			}
-			for key, value := range within(scan, []byte{f.Span.Shard, bucket}, from, to) {
-				if !yield(key, value) {
-					return
-				}
+		}
+		gap := 0
+		visit := func(key, value []byte) bool {
+			for from != nil && (bytes.Compare(key[:2], from[:2]) > 0 || len(to) > 0 && bytes.Compare(key, to) >= 0) {
+				nextBucket()
+			}
+			if bytes.Compare(key, from) < 0 {
+				gap++
+				return gap <= longestGap
+			}
+			gap = 0
+			return from != nil && yield(key, value)
+		}
+		for nextBucket(); from != nil; gap = 0 {
+			scan(from, visit)
+			if gap <= longestGap {
+				return
 			}
 		}
 	}

@@ -142,3 +142,36 @@ func TestAFetchOfShortKeysPassesOverTheLongOnes(t *testing.T) {
 		t.Errorf("it gives %q, for which it read %d listings", got, disk.listed)
 	}
 }
+
+func TestASpanGivesJustItsKeysInFewScans(t *testing.T) {
+	w, random := newWorld(0, "a1"), rand.New(rand.NewPCG(1, 2))
+	w.assign("a1")
+	keyIn := func() []byte { return []byte{0, byte(random.IntN(40)), byte(random.IntN(256))} }
+	keys := map[string]bool{}
+	for range 200 {
+		key := string(keyIn())
+		keys[key] = true
+		must.Do(w.put("a1", record(key, 1)))
+	}
+	n := w.nodes["a1"]
+	for round := range 500 {
+		var span Span
+		for bucket := range byte(50) {
+			if round == 0 || random.IntN(2) == 0 {
+				span.Buckets = append(span.Buckets, bucket)
+			}
+		}
+		if round%2 == 1 {
+			span.From, span.To = keyIn(), keyIn()
+		}
+		var got []string
+		scans := 0
+		for key := range n.scanSpan(func(lo []byte, visit func(key, value []byte) bool) { scans++; n.disk.ScanListings(lo, visit) }, Fetch{Span: span}) {
+			got = append(got, string(key))
+		}
+		want := slices.DeleteFunc(slices.Sorted(maps.Keys(keys)), func(key string) bool { return !span.has([]byte(key)) })
+		if !slices.Equal(got, want) || round == 0 && scans != 1 {
+			t.Fatalf("%v gives %q in %d scans, not %q", span, got, scans, want)
+		}
+	}
+}
