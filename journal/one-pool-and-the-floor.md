@@ -24,7 +24,11 @@ A batch that was dropped is now also forgotten. Before, its client's next try co
 | Tickets in the queue for reads | They would wait behind the disk. |
 
 **The reader caused the next overload.** Its sixth is of a whole core, which was half of the relay below. After a burst, 5 to 12% of clients were turned away for up to 20 s.
-It now gives way once a connection has waited 100 ms. Its lead is ten seconds, where two were less than a trip, so that an idle road's pace could not rise. Both came after the table.
+It now gives way once a connection has waited 100 ms. Its lead is ten seconds, where two were less than a trip, so that an idle road's pace could not rise.
+With that guard its share could rise to a third. All three came after the table. In one run on a busy machine, that relay then had late clients for 4 s after 20 s at twice its capacity.
+
+In the simulation, slow relays at twice their capacity had their last old fork out after 7 min 43 s to 8 min 37 s with a sixth, and 7 min 17 to 20 s with a third, in three runs each. The limit is presumably the busiest relay's spare time.
+Those relays had become quicker, so the test now rates them at 70 hand-ins a second, and not 55.
 
 ## The table
 

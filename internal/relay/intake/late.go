@@ -13,7 +13,7 @@ import (
 const (
 	// The reader has one part in calmParts of a core. It has one in pressedParts while clients wait or are
 	// turned away, and for a flooder's heads. Each head that it reads costs the road several times as much again.
-	calmParts, pressedParts = 6, 48
+	calmParts, pressedParts = 3, 48
 	// A look-up counts as lookUpWork. Its own time is mostly a wait, if pages are not in memory.
 	lookUpWork = 15 * time.Microsecond
 	// roomCheck is how often waiting heads ask whether the road has room.

@@ -105,7 +105,7 @@ func TestTheSpoolsReaderGivesWayBeforeAnybodyIsTurnedAway(t *testing.T) {
 		})
 		return heads
 	}
-	if calm, pressed := readInASecond(crowdedWait/2), readInASecond(2*crowdedWait); calm < 150 || pressed == 0 || pressed > 40 {
+	if calm, pressed := readInASecond(crowdedWait/2), readInASecond(2*crowdedWait); calm < 300 || pressed == 0 || pressed > 40 {
 		t.Errorf("at a millisecond each, %d heads were read a second, and %d while connections waited", calm, pressed)
 	}
 }
