@@ -32,7 +32,7 @@ Stricter checks found those with R, and following leads or testing fixes those w
 | K197 (rest) | While one of three auditors is away, a relay fills its budget and then answers only `retry` | open | expected to fail: `TestFullRelaysBesideALostAuditorTakeHeadsOrSayWhyNot` (sim) | [K197](bugs/k197-full-relay-goes-on-pulling.md) |
 | K179 (rest) | A relay's restart forgets its crowd so far, so a fork is late | open: no fix keeps addresses off the disk | expected to fail: `TestARelaysRestartForgetsNoneOfItsCrowd` (sim) | [K179](bugs/k179-restart-forgets-a-crowd.md) |
 | K735 | A relay's TLS ticket links the rounds of a JavaScript client | open | allowed to fail: `TestNoTLSTicketLinksTheRequestsOfJavaScriptClients` (test/clients) | [k735](bugs/k735-tls-tickets.md) |
-| K700 | On full cores, relays took slow custodians for dead and sent their backlogs again and again; sixty relays collapsed | partly fixed: that loop is cut, but it is not shown at full size, and clients' retries and a healing still add load (K48) | `TestSlowCustodiansAreNotSentABacklogAgainAndAgain` (custody) | [K700](bugs/k700-custody-resends-its-backlog.md) |
+| K700 | On full cores, relays took slow custodians for dead and sent their backlogs again and again; sixty relays collapsed | partly fixed: that loop is cut, but at full size that is shown only in simulation, and clients' retries and a healing still add load (K48) | `TestSlowCustodiansAreNotSentABacklogAgainAndAgain`, `TestANetworkSendsLittleMoreWhenItsCustodiansAreSlow` (custody; the second is long) | [K700](bugs/k700-custody-resends-its-backlog.md) |
 | K641 (rest) | Dormant heads of dozens of logs, or of several that filled a relay together, fill it until its operator acts | open | expected to fail: `TestDormantHeadsOfAnyNumberOfLogsLeaveRoom` (custody) | [K641](bugs/k641-dormant-heads-fill-a-relay.md) |
 | K198 (rest) | While the road stalls, each liar's heads can take 2 MiB at a hop. Nothing enforces the shares of the store, mirrors and peers | open | expected to fail, for the heads: `TestTheHeadsOfAllSendersShareOneRoomWhileTheRoadStalls` (flow) | [K198](bugs/k198-liars-fill-a-hop.md) |
 | K189 (rest) | A witness call with a signed fork keeps auditors on it if the log has no url, or a quorum has cosigned it. An auditor that has cosigned a fork needs a new key to cosign that log again, and on a growing log also to judge it | open | expected to fail: `TestAStrangersWitnessCallKeepsNoAuditorOnAForkOfALogWithoutAURL` (sim) | [k189](bugs/k189-kept-on-a-fork.md) |

@@ -2,7 +2,8 @@
 
 **Partly fixed.** The loop is cut, but a network without spare CPU still falls behind ([K48](k48-overload.md), K159).
 
-[Later cuts](../slow-is-not-gone.md) deal with custodians that take over 4 s.
+[Later cuts](../slow-is-not-gone.md) deal with custodians that take over 4 s, and [another](../custody-calls.md) with one whose first late answer takes over 5 s.
+400 simulated relays that are slow in turn now reseal each head 2.9 times. That is not shown on real machines.
 
 **Found by** the full CI. `random-faults` acknowledged 82% of its hand-ins and `partition` 48%. For most of each run almost none was acknowledged within 2 s, and a fork was not out after two minutes.
 
