@@ -45,7 +45,7 @@ The grid's last commit is 8f775043, and the waist is 05576748.
 
 | | Grid | Waist | How |
 |---|---|---|---|
-| The road's and rounds' frames for a hand-in | 5.38 | 1.65 | `TestAtFullSizeAColdHandInCostsFewFrames`: 400 mixes, 80 stand-in auditors, one run each. The waist's was before the new rule for waves. |
+| The road's and rounds' frames for a hand-in | 5.38 | 1.65, and 1.85 in the end | `TestAtFullSizeAColdHandInCostsFewFrames`: 400 mixes, 80 stand-in auditors, one run each. The first figure was before the changes below. |
 | Hops that verify a head | 3.55 | 1.87 | the same; a hop to the node itself is not counted |
 | `cost/cold`: the road's frames a second | 4,403, 4,395, 4,400 | 2,454, 2,516, 2,499 | an idle 32-core machine, in turn |
 | All frames for a hand-in | 6.52, 6.54, 6.59 | 5.57, 5.57, 5.69 | the same |
@@ -65,10 +65,24 @@ The last row misses the goal of 21% ([K1000](bugs/k1000-the-pools-worst-hour.md)
 
 - **Waves.** A node gathered its results after two busy spells in a row, and a carrier that rests for five rounds never got there: 408 frames came down for 277 up.
   A rule with no memory, by which any head that came in company waits for a wave, made quiet networks miss five tests' limits. Now a node gathers once heads have shared frames for 3 s, and a lone head never waits at its home.
-- **Credit.** A sender's advance at a carrier is 100/16 times as large, so that the busiest relay's round still passes at once.
+- **Credit.** A sender's advance at a carrier can be 100/16 times as large, so that the busiest relay's round still passes at once.
 - **A full road.** A relay took the road for full when the heads that it carried queued. Most relays now carry none, so it also looks at its own.
 
 Wrong guess: that the entry's referral would be the largest deletion. The product's road is about as long as before, and only the study shrank.
+
+## The waist under overload
+
+The first waist held 44,000 cold hand-ins a second at full size, with the worst fork at 2.9 s. After 110,000 it drained at 23,000 to 50,000 receipts a second for a minute, on machines with time to spare.
+The slowest 1% of heads stayed 52 s at their carriers, and 20,000 a second went through an entry. Reading the code against those figures found three faults.
+
+| Fault | Now |
+|---|---|
+| Every relay had the busiest one's advance, 200 heads. So 380 backlogs could put 76,000 heads on one carrier, where they held their relays' windows. | The advance is 8, and grows with the sender's own frames. With 320 heads waiting at each relay, a carrier takes 3,925 in place of 8,184 (`TestTheBacklogsOfAllRelaysDoNotBuryOneRoundsCarriers`). |
+| A head that was drawn six times for want of credit could take any relay, so a full road opened links between all. | It leaves the pool only if that is down. Its first new draw already takes the whole pool. |
+| A head that left a slow home's line could go only to its carrier's two auditors, for good. | It tries its three homes and those in turn. |
+
+That these explain the slow drain is inferred, and the full-size run was not repeated for this page. In it auditors also spent a third of their time on each other's unresolved heads.
+A first form of that test waited for the whole drain, with only the round's links open. It took 33 s before, and had 345 of 128,000 heads left at 25 s after. A link is judged slow only against the other open ones, so few heads moved to the pool.
 
 ## What stands in the way
 

@@ -1,8 +1,10 @@
 package mix
 
 import (
+	"maps"
 	"math/rand/v2"
 	"os"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -100,4 +102,38 @@ func (n *network) twoAuditors() func(string) (auditors, relays []string) {
 		own[relayName(i)] = []string{all[i%len(all)].Name, all[(i+1+i/len(all))%len(all)].Name}
 	}
 	return func(relay string) (_, _ []string) { return own[relay], nil }
+}
+
+func TestTheBacklogsOfAllRelaysDoNotBuryOneRoundsCarriers(t *testing.T) {
+	if os.Getenv("TREEPOLLEN_LONG") == "" {
+		t.Skip("set TREEPOLLEN_LONG=1 to run 400 relays")
+	}
+	const relays, headsEach = 400, 320
+	bubble.Test(t, func(t *testing.T) {
+		var mu sync.Mutex
+		taken := map[string]int{}
+		n := newNetwork(t, relays, 4, func(c *hosttest.Cluster) {
+			c.Net.Tap = func(_, to, name string, message []byte) {
+				if name == runner.StreamName {
+					mu.Lock()
+					defer mu.Unlock()
+					taken[to] += len(must.Get(peer.Decode[runner.Frame](message)).Ordinary.Carrier.Offers)
+				}
+			}
+		})
+		n.checkTakes.Store(int64(runtime.GOMAXPROCS(0)) * int64(4*time.Millisecond))
+		for relay := range relays {
+			n.handIn(relay, headsEach)
+		}
+		for relay := range 30 {
+			n.crowdAt(relay)
+		}
+		time.Sleep(2 * time.Second)
+		mu.Lock()
+		defer mu.Unlock()
+		most := slices.Max(slices.Collect(maps.Values(taken)))
+		if t.Log("the most that a carrier took:", most); most < relays || most > 12*relays {
+			t.Error("want some heads of each relay, and at most 12")
+		}
+	})
 }

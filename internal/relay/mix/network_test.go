@@ -67,6 +67,8 @@ type network struct {
 	mixes []*Mix
 
 	allDone atomic.Bool
+	// checkTakes is how long a relay's core needs for a head that it carries.
+	checkTakes atomic.Int64
 	// refers has auditors pass each head to its first home.
 	refers atomic.Bool
 	// forked, if set, is the one tree that conflicts with the relays' mirrors.
@@ -124,6 +126,7 @@ func (n *network) startRelay(i int) {
 		all = append(all, node.Name)
 	}
 	n.envs[i] = n.Start(relayName(i), func(env host.Env) func(context.Context) {
+		env.Processor = func(host.Work) { time.Sleep(time.Duration(n.checkTakes.Load())) }
 		n.mixes[i] = New(env, 16<<20, Hooks{
 			Done:      n.isDone,
 			Waits:     func(head.Head) bool { return true },

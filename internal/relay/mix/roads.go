@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// A head that has been drawn so often in vain may go to any relay of the pool, and then to any at all. Two earlier offers count as a draw.
-	drawsInRound, drawsInPool = 3, 6
+	// After so many offers a head may go to any relay of the pool, and then to any at all.
+	offersInRound, offersInPool = 3, 12
 	// triesToDraw bounds the search for a carrier that is up.
 	triesToDraw = 8
 )
@@ -38,28 +38,36 @@ func NewRoads(relays []string, pool, carriers int, seed [32]byte) *Roads {
 }
 
 // Carrier draws a relay that is up, which may be this one. It may find none.
+//
+// A head that is drawn again has missed its round's frames, and may take any of the pool. It leaves the pool only if
+// that is down, and not for want of credit: a full road would open a connection between every two relays.
 func (r *Roads) Carrier(lot round.Lot, try runner.Try, up func(string) bool) string {
-	for range triesToDraw {
-		if name := r.draw(lot, try.Draws+try.Offers/2); up(name) {
-			return name
+	poolStart := partOf(len(r.relays), uint64(lot.Turn)<<48)
+	widening := []func() int{
+		func() int { return poolStart + (partOf(r.pool, lot.Round)+r.draw(r.carriers))%r.pool },
+		func() int { return poolStart + r.draw(r.pool) },
+		func() int { return r.draw(len(r.relays)) },
+	}
+	switch {
+	case try.Offers >= offersInPool:
+		widening = widening[2:]
+	case try.Offers >= offersInRound, try.Draws > 0, lot.Round == 0:
+		widening = widening[1:]
+	}
+	for _, place := range widening {
+		for range triesToDraw {
+			if name := r.relays[place()%len(r.relays)]; up(name) {
+				return name
+			}
 		}
 	}
 	return ""
 }
 
-func (r *Roads) draw(lot round.Lot, draws int) string {
+func (r *Roads) draw(n int) int {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	var inPool int
-	switch {
-	case draws >= drawsInPool:
-		return r.relays[r.rand.IntN(len(r.relays))]
-	case draws >= drawsInRound || lot.Round == 0:
-		inPool = r.rand.IntN(r.pool)
-	default:
-		inPool = (partOf(r.pool, lot.Round) + r.rand.IntN(r.carriers)) % r.pool
-	}
-	return r.relays[(partOf(len(r.relays), uint64(lot.Turn)<<48)+inPool)%len(r.relays)]
+	return r.rand.IntN(n)
 }
 
 // partOf reads its second argument as a fraction, so that relays whose editions differ in a few nodes still nearly agree.

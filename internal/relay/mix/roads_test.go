@@ -43,7 +43,7 @@ func TestAllRelaysDrawEvenlyFromTheSameCarriers(t *testing.T) {
 		lot := round.Lot{Turn: uint16(random.Uint32()), Round: random.Uint64()}
 		for try, count := range map[runner.Try]int{
 			{}: min(relays, runner.RoundCarriers), {Offers: 2}: min(relays, runner.RoundCarriers),
-			{Draws: drawsInRound}: min(relays, runner.PoolSize), {Offers: 2 * drawsInPool}: relays,
+			{Draws: 1}: min(relays, runner.PoolSize), {Draws: 100}: min(relays, runner.PoolSize), {Offers: offersInPool}: relays,
 		} {
 			one, other := carriersOf(relays, 1, lot, try, allUp), carriersOf(relays, 2, lot, try, allUp)
 			if wantEven(t, one, count); !maps.EqualFunc(one, other, func(int, int) bool { return true }) {

@@ -27,11 +27,8 @@ func (m *Mix) route(to runner.Stage, h head.Head, try runner.Try) string {
 		return flow.Nowhere
 	case to == runner.Carrier:
 		return m.drawCarrier(try)
-	case try == runner.Try{}:
-		return m.homeOf(h)
 	}
-	// The home may be why the last try failed. This relay's own auditors know which homes are well.
-	return m.drawUpstream()
+	return m.drawAuditor(h, try)
 }
 
 func (m *Mix) drawCarrier(try runner.Try) string {
@@ -49,10 +46,12 @@ func (m *Mix) drawCarrier(try runner.Try) string {
 	return m.roads.Load().Carrier(m.core.Lot(time.Now()), try, isUp)
 }
 
-// homeOf waits for no connection: a head whose homes have none open goes to an upstream node.
-func (m *Mix) homeOf(h head.Head) string {
+// drawAuditor takes a head's homes and an upstream node in turn, so a slow one keeps no head for long. It waits for no home's connection.
+// A repeat begins upstream: its home may be why it failed, and this relay's own auditors know which homes are well.
+func (m *Mix) drawAuditor(h head.Head, try runner.Try) string {
 	if m.hasAuditors.Load() {
-		for _, name := range m.env.Directory.Get().Shards(directory.Auditor)[home.SpotOf(h.LogID(), h.Size()).Shard()].Present {
+		homes := m.env.Directory.Get().Shards(directory.Auditor)[home.SpotOf(h.LogID(), h.Size()).Shard()].Present
+		for _, name := range homes[(try.Draws+try.Offers*len(homes))%(len(homes)+1):] {
 			if m.road.IsOpen(name) {
 				return name
 			}

@@ -201,3 +201,36 @@ func TestTwoSlowTripsMakeAQuietRelayNoMorePatient(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyASenderWithLargeFramesEarnsALargeAdvance(t *testing.T) {
+	const advance, most, rounds = 8, 200, 100
+	h := NewHop(Options[int]{
+		Share: 1000, Bytes: 1 << 20, Advance: advance, MostAdvance: most,
+		Size: func(int) int { return 1 }, Fits: func(string, Way, int) bool { return true },
+	})
+	wants, credit, sent := map[string]int{"quiet": 1, "busy": most}, map[string]int{}, map[string]int{}
+	for name := range wants {
+		h.OpenFrom(name)
+	}
+	for range rounds {
+		for range 3 * span {
+			_, down, _ := h.Beat()
+			for _, replies := range down {
+				credit[replies.To] = int(replies.Limit) - sent[replies.To]
+			}
+		}
+		for name, heads := range wants {
+			heads = min(heads, credit[name])
+			if err := h.Offered(name, make([]int, heads)); err != nil {
+				t.Fatal(err)
+			}
+			sent[name] += heads
+		}
+		for job := h.Take(); job != nil; job = h.Take() {
+			job.Answer([]byte{1})
+		}
+	}
+	if credit["quiet"] > 2*advance || credit["busy"] < most {
+		t.Errorf("the credit is %v", credit)
+	}
+}

@@ -29,7 +29,8 @@ type Options[Head any] struct {
 	// Unsent, unless zero, bounds the receipts that all senders together have left at the hop after their frames.
 	Unsent int
 	// Advance is the credit that a sender has beyond its pace, while its heads do not queue.
-	Advance int
+	// It grows up to MostAdvance for one whose frames are that large. If all had so much, a burst would bury the hop.
+	Advance, MostAdvance int
 	// First is set at a relay's own hop, where the advance never ends: the source has its window.
 	First bool
 	// Size is a head's bytes.
@@ -140,6 +141,7 @@ func (h *Hop[Head]) Offered(from string, heads []Head) error {
 		return ErrNoCredit
 	}
 	s.list()
+	s.mostAdvance = max(min(max(2*len(heads), s.mostAdvance*7/8), h.options.MostAdvance), h.options.Advance)
 	for _, head := range heads {
 		job := &Job[Head]{Head: head, wayBack: wayBack{from: s, offer: s.offered}, cameAt: h.agenda.beats, stride: h.stride(s), bytes: h.options.Size(head)}
 		if s.offered++; s.held.take(job.bytes) {

@@ -143,13 +143,15 @@ func New(env host.Env, options Options) *Runner {
 	advance := max(cmp.Or(options.Advance, measureAdvance(env)), 0)
 	for road := range roads {
 		// The receipts for all of a source's heads may come in one wave, and stay for a beat.
-		r.hops[road][own] = r.newHop(road, own, [roads]int{urgent: half / 2, ordinary: 3 * half}[road], 2*advance)
+		r.hops[road][own] = r.newHop(road, own, [roads]int{urgent: half / 2, ordinary: 3 * half}[road], 2*advance, 2*advance)
 		for stage := Carrier; stage < stages; stage++ {
 			each := advance / [roads]int{urgent: busySenders, ordinary: min(senders[stage], busySenders)}[road]
-			if stage == Carrier && road == ordinary { // A round's carriers take the whole pool's part.
-				each = each * min(relays, PoolSize) / min(relays, RoundCarriers)
+			most := each
+			if pool := min(relays, PoolSize); stage == Carrier && road == ordinary {
+				// A carrier has all relays for senders, and in its round takes the whole pool's part of the busiest one's heads.
+				each, most = each*pool/relays, each*pool/min(relays, RoundCarriers)
 			}
-			r.hops[road][stage] = r.newHop(road, stage, half/2/senders[stage], each)
+			r.hops[road][stage] = r.newHop(road, stage, half/2/senders[stage], each, most)
 		}
 		if options.Backlog != nil {
 			r.sources = append(r.sources, r.newSource(road, [roads]int{urgent: half / 2, ordinary: half * 3 / 2}[road]))
@@ -161,10 +163,11 @@ func New(env host.Env, options Options) *Runner {
 	return r
 }
 
-func (r *Runner) newHop(road int, stage Stage, bytesEach, advance int) *flow.Hop[*Offer] {
+func (r *Runner) newHop(road int, stage Stage, bytesEach, advance, mostAdvance int) *flow.Hop[*Offer] {
 	bytesEach = max(bytesEach, leastBytes)
 	return flow.NewHop(flow.Options[*Offer]{
-		Share: bytesEach / bytesPerHead, Bytes: bytesEach, Unsent: max(r.options.Memory/roads/4, leastBytes), Advance: advance, First: stage == own,
+		Share: bytesEach / bytesPerHead, Bytes: bytesEach, Unsent: max(r.options.Memory/roads/4, leastBytes), Advance: advance, MostAdvance: mostAdvance,
+		First:   stage == own,
 		Size:    func(o *Offer) int { return len(o.Head) },
 		SameLog: func(a, b *Offer) bool { return a.verified.LogID() == b.verified.LogID() },
 		Order:   func(a, b *Offer) int { return bytes.Compare(a.Nonce[:], b.Nonce[:]) },
