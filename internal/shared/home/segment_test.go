@@ -216,6 +216,37 @@ func TestARelayThatHasMissedAProofGetsIt(t *testing.T) {
 	}
 }
 
+func TestTheSingleRecordsOfAnEarlierReleaseStayAndReachNewDisks(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		h := newHomes(t, 3, 3)
+		var records []replica.Record
+		for size := range int64(40) {
+			j := proven(log.Head(head.Tree{N: 1 + 100*size}))
+			records, h.keys = append(records, recordOf(j)), append(h.keys, entry.HeadKey(j.Head))
+		}
+		stamped, all := h.holders["auditor-0"].stamp(records), slices.Concat(threeAuditors, threeRelays)
+		for _, name := range all {
+			h.lose(name)
+			if isAuditor(name) {
+				writeUnlisted(h.Disk(name), records)
+			} else {
+				writeUnlisted(h.Disk(name), stamped)
+			}
+			h.Disk(name).WriteSync(&kv.Batch{})
+		}
+		for _, name := range all {
+			h.boot(name)
+		}
+		for _, lost := range [][]string{nil, threeRelays[:2], threeAuditors} {
+			h.wipe(lost...)
+			h.expectOnce("after new disks at "+strings.Join(lost, ", "), all...)
+		}
+		if value, _ := h.holders["auditor-0"].disk.Get(records[0].Key); !isProven(value) {
+			t.Error("a head has lost its proof")
+		}
+	})
+}
+
 func TestARestartOpensNoSegment(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		h := newHomes(t, 3, 3)
