@@ -36,7 +36,7 @@ Stricter checks found those with R, and following leads or testing fixes those w
 | K641 (rest) | Dormant heads of dozens of logs, or of several that filled a relay together, fill it until its operator acts | open | expected to fail: `TestDormantHeadsOfAnyNumberOfLogsLeaveRoom` (custody) | [K641](bugs/k641-dormant-heads-fill-a-relay.md) |
 | K198 (rest) | While the road stalls, each liar's heads can take 2 MiB at a hop. Nothing enforces the shares of the store, mirrors and peers | open | expected to fail, for the heads: `TestTheHeadsOfAllSendersShareOneRoomWhileTheRoadStalls` (flow) | [K198](bugs/k198-liars-fill-a-hop.md) |
 | K189 (rest) | A witness call with a signed fork keeps auditors on it if the log has no url, or a quorum has cosigned it. An auditor that has cosigned a fork needs a new key to cosign that log again, and on a growing log also to judge it | open | expected to fail: `TestAStrangersWitnessCallKeepsNoAuditorOnAForkOfALogWithoutAURL` (sim) | [k189](bugs/k189-kept-on-a-fork.md) |
-| K174 (rest) | Three auditors' disks at once still take a head whose receipt is under 2 s old, one that full relays have dropped, and settled heads' hashes | open: a fix for the 2 s was built and backed out | expected to fail: `TestAProvenHeadOutlivesHomesThatAreLostAtItsReceipt`, `TestAHeadThatRelaysHadNoRoomForExposesItsRivalAfterItsHomesLoseTheirDisksAtOnce` (sim) | [K174](bugs/k174-three-homes-lost.md) |
+| K174 (rest) | Three auditors' disks at once still take a head whose receipt is under 2 s old, one that full relays have dropped, and settled heads' hashes | open: two fixes for the 2 s were built and backed out | expected to fail: `TestAProvenHeadOutlivesHomesThatAreLostAtItsReceipt`, `TestAHeadThatRelaysHadNoRoomForExposesItsRivalAfterItsHomesLoseTheirDisksAtOnce` (sim) | [K174](bugs/k174-three-homes-lost.md) |
 | K172 (rest) | With 5% liars and two crashes, 0.59% of networks of 400 relays can lose acknowledged heads | open | expected to fail: `TestAHeadOutlivesTwoCrashesAtTheUnluckiestRelayOfFourHundred` (custody) | [K172](bugs/k172-one-liar-more.md) |
 | K171 | A relay vouches for a damaged page until it next reads that whole: at a start, or within three hours among 4 GiB | open | expected to fail: `TestNoHeadIsAcknowledgedFromAPageThatIsDamagedBetweenTwoScrubs` (sim) | [K105](bugs/k105-page-just-after-loss.md) |
 | K613 (rest) | With over five auditors, a log with several keys can get one more budget for a past hour at the upgrade | open | expected to fail: `TestMarksOfAnEarlierReleaseAddUpThoughTheLogHasTwoKeys` (budget) | [k613](bugs/k613-upgrade-splits-a-count.md) |

@@ -33,7 +33,8 @@ Three things had to be added, since relays no longer pull single proven heads fr
 | records read without reflection (eca57e16) | 239 | 413 | 463 | 82 |
 | segments (391fbe53) | 277 | 291, 269 | 287 | 62 |
 | pushes read in place, in pooled messages (cea60af8) | | 265 | | 27 |
-@ROWS@
+
+Two more runs of the first and the last code, in turn, took 485 and 446 against 260 and 238 with room, and 478 and 471 against 284 and 250 when full.
 So three relays took about 200 µs a head, and now take too little to tell from the noise. At full size, with other changes beside these, the store fell from 10% of a quiet relay's profile to under 1%.
 The two other homes still verify each head, which is 7% of an auditor. The design asks for that.
 
@@ -41,8 +42,7 @@ The two other homes still verify each head, which is 7% of an auditor. The desig
 Between homes a batch leaves every 80 ms, to two peers: 2,000. The full-size runs counted 2,200 in all before, and 2,300 with the headers. So the placement is as it was.
 
 **A full relay.** An earlier run had one at 1.8 times the CPU, half of it in `sweep`. Neither the benchmark nor 45 relays with 2 MiB of room showed that again, so its cause is not known.
-@FULL@
-A sweep now reads only the segments that go. Those differ in size, so it drops at most an eighth of them at a step.
+In the benchmark, dropping took 12 µs a head at each relay, and now takes 4 (one profile each). A sweep reads only the segments that go. Those differ in size, so it drops at most an eighth of them at a step.
 
 ## Look-ups
 
@@ -68,4 +68,4 @@ The first version promised only if it could take the store's lock at once, and a
 - A relay drops no segment for its pages. One mixes all logs, and a range's pages need not have each of its heads.
 - Segments are in Pebble, which rewrites them. Files would save that, but it no longer shows in a profile.
 - Single proven records, such as those of f30f5db8, reach a relay's new disk only from other relays, unless auditors are few.
-- `home` has grown by about 700 lines. Stamps for single records, and all that hangs on them, must stay for released stores and for networks with few auditors.
+- `home` has grown by about 800 lines. Stamps for single records, and all that hangs on them, must stay for released stores and for networks with few auditors.

@@ -73,6 +73,15 @@ The joining auditor had a tenth of a core, and a hundred goroutines in line for 
 
 Not built: to pass by an auditor whose pushes take far longer than the others'. The heads then go to a stand-in and come back later, which is more work on cores that are full. It needs a yardstick that a slowdown of all nodes does not trip.
 
+## With segments
+
+The same network at 350 a second on three cores, with the narrow waist and [copies in bulk](../copies-in-bulk.md), one run. The bug is still there.
+Receipts fell from 860 a second to 58, 8 and 259 in the 30 s after the edition. They were at 1,300 a minute after it, and the backlog was falling. The worst fork took two minutes.
+
+The store no longer shows in the relays' profiles. An auditor had a tenth of a core, and 160 goroutines of pulls in line for its lock. Opening an iterator for each bucket's listings took 18% of its profile, under that lock.
+One scan now goes on through neighbouring buckets, which left 6%. Both profiles have only about 100 samples, and no whole run was made after that change.
+Later dumps had 240 to 400 requests open to logs, which the starved rig serves, and a joining auditor had 175 heads waiting for its first poll. So the lock is one cause of three.
+
 ## Leads
 
 - After the edition, relays' pulls take a quarter of their CPU, and auditors fall from 0.9 of a core to 0.4. The kernel then shares the cores evenly among 40 processes, which starves the auditors. Nodes with their own cores may behave quite differently.

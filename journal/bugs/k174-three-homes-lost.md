@@ -14,6 +14,8 @@
 
 But `two-cores/lost-auditors`, which keeps four cores busy, collapsed in two runs of two. In the one with no other work beside it, 99.0% of hand-ins were in time, with a 99th percentile of 9.5 s. With the same pushes and no wait, all were in time, at 0.37 s. So it was backed out; the commit "Free a proven head only once three relays have it" has the code. The likely cause, not confirmed: the road offers a head again whose receipt is a second later than others, and each repeat was pushed again.
 
+With [segments](../copies-in-bulk.md) a receipt that waits for f+1 relays (439cbfa2) cost 2.6 more frames and 0.6 more syncs a hand-in in one run, which had 99.5% of hand-ins in time against all. It was backed out too.
+
 Left to try: an interim result while the receipt waits. Or let the receipt go at once, and have custody free the head on a later word that names no head.
 
 **Left.** The 2 s. Heads that full relays have dropped, and all that an earlier release dropped, are at their homes alone; at 10^9 heads a month that is most. Settled heads have no records among three auditors or more, so their hashes are at the auditors alone.
