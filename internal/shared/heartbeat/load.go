@@ -54,9 +54,6 @@ func (h *Heartbeat) NeighboursLoad() Load {
 	return Quiet
 }
 
-// NeighbourIsBusy reports whether a relay with many clients counts on this one's copies.
-func (h *Heartbeat) NeighbourIsBusy() bool { return h.NeighboursLoad() == Busy }
-
 func (m *loadMeter) noteNeighbour(load Load) {
 	if load > Quiet {
 		m.told[min(load, Busy)].Store(new(time.Now()))
