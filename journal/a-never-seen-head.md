@@ -41,11 +41,12 @@ Seven relays and nine auditors ran at 500 hand-ins a second, on four cores of a 
 |---|---|---|---|
 | Answers are read into buffers that are used again (565da5e1) | all allocation | 1,515 and 1,393 MB | 1,356 and 1,391 MB |
 | | requests | 1.71 and 1.48 s | 1.61 and 1.66 s |
-| A request without TLS stays in its caller's goroutine (3d200151) | requests | 1.61 and 1.66 s | 1.21 and 1.33 s |
+| A request without TLS stays in its caller's goroutine (3d200151, reverted) | requests | 1.61 and 1.66 s | 1.21 and 1.33 s |
 | A question's goroutines grow their stacks in one step (0d50c611) | growing stacks | 0.22 and 0.38 s | 0.07 and 0.13 s |
 
 The totals of the first row are within the noise, but its own part is not: the function that reads an answer allocated 12.5% of all bytes, and now 2.7%.
-Together the changes save about 5% of an auditor's CPU. **The second helps only logs that are served over plain HTTP,** as the rig's are. With HTTPS, one HTTP/2 connection is kinder to a log than a hundred handshakes, so that stays with `net/http`.
+**The second was reverted.** It saved 0.3 to 0.4 s, or 3 to 4% of an auditor's CPU, for 180 lines, and only with logs that are served over plain HTTP. Only the rig's are.
+With HTTPS, one HTTP/2 connection is kinder to a log than a hundred handshakes. The two changes that stay save about 2%.
 
 ## Signatures
 
@@ -82,5 +83,5 @@ But only the caller knows which tiles it has whole, so each restart would copy t
 
 ## What stands in the way
 
-Of a cold auditor's CPU, requests are now 12%, of which the kernel has about two fifths. Hashing tiles is 8%, the spool 4%, paths 3% and signatures 9%.
+Of a cold auditor's CPU, requests are about 16%, of which the kernel has under a third. Hashing tiles is 8%, the spool 4%, paths 3% and signatures 9%.
 Hashing sixteen nodes at once would save most of the 8%, but takes assembly of our own.

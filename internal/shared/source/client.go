@@ -18,9 +18,6 @@ const (
 	// A balancer ties a connection to one back end, which may go stale. So a host's
 	// connections are all replaced after poolLife, or sooner if a request fails.
 	poolLife, failedPoolLife = 5 * time.Minute, 5 * time.Second
-	maxHeaderBytes           = 32 << 10
-	// readBytes holds a tile and its header, which then take one read.
-	readBytes = TileBytes + 1<<10
 )
 
 // ClientOptions says how a node appears to logs.
@@ -65,21 +62,14 @@ type transport struct {
 
 type poolKey struct {
 	host string
-	// isPlain is set for requests with neither TLS nor a proxy.
-	isPlain bool
 	// isChecked is set if the connections may lead only within allowed.
 	isChecked bool
 	allowed   reach
 }
 
 type pool struct {
-	connections
+	*http.Transport
 	made time.Time
-}
-
-type connections interface {
-	http.RoundTripper
-	CloseIdleConnections()
 }
 
 func newTransport(n network, userAgent func() string) *transport {
@@ -92,31 +82,23 @@ func (t *transport) poolFor(key poolKey) *pool {
 	if p := t.pools[key]; p != nil {
 		return p
 	}
-	p := &pool{t.connectionsFor(key), time.Now()}
-	t.pools[key] = p
-	time.AfterFunc(poolLife, func() { t.retire(key, p) })
-	return p
-}
-
-func (t *transport) connectionsFor(key poolKey) connections {
-	dial, proxy := t.dial, t.proxy
-	if key.isChecked {
-		dial, proxy = t.dialWithin(key.allowed), nil
-	}
-	if key.isPlain {
-		return &plainPool{dial: dial}
-	}
-	return &http.Transport{
-		DialContext:            dial,
-		Proxy:                  proxy,
+	p := &pool{made: time.Now(), Transport: &http.Transport{
+		DialContext:            t.dial,
+		Proxy:                  t.proxy,
 		ForceAttemptHTTP2:      true,
 		MaxIdleConnsPerHost:    maxIdlePerHost,
 		IdleConnTimeout:        90 * time.Second,
 		TLSHandshakeTimeout:    10 * time.Second,
-		MaxResponseHeaderBytes: maxHeaderBytes,
-		ReadBufferSize:         readBytes,
+		MaxResponseHeaderBytes: 32 << 10,
+		ReadBufferSize:         TileBytes + 1<<10, // A tile and its header take one read.
 		HTTP2:                  &http.HTTP2Config{SendPingTimeout: requestTimeout},
+	}}
+	if key.isChecked {
+		p.DialContext, p.Proxy = t.dialWithin(key.allowed), nil
 	}
+	t.pools[key] = p
+	time.AfterFunc(poolLife, func() { t.retire(key, p) })
+	return p
 }
 
 // retire lets the requests that are under way finish.
@@ -145,18 +127,18 @@ func (t *transport) RoundTrip(r *http.Request) (*http.Response, error) {
 		r = r.Clone(r.Context())
 		r.Header.Set("User-Agent", t.userAgent())
 	}
-	proxy, err := t.proxy(r)
-	isDirect := err == nil && proxy == nil
-	key := poolKey{host: r.URL.Host, isPlain: isDirect && r.URL.Scheme == "http" && r.Body == nil}
-	switch allowed, left := reachOf(r); {
-	case left && isDirect:
-		key.isChecked, key.allowed = true, allowed
-	case left: // A proxy looks the name up for itself, so this check is the best that can be done.
-		if _, err := t.resolveWithin(r.Context(), allowed, r.URL.Hostname()); err != nil {
-			return nil, err
-		}
+	allowed, left := reachOf(r)
+	if !left {
+		return t.send(poolKey{host: r.URL.Host}, r)
 	}
-	return t.send(key, r)
+	if proxy, err := t.proxy(r); err == nil && proxy == nil {
+		return t.send(poolKey{r.URL.Host, true, allowed}, r)
+	}
+	// A proxy looks the name up for itself, so this check is the best that can be done.
+	if _, err := t.resolveWithin(r.Context(), allowed, r.URL.Hostname()); err != nil {
+		return nil, err
+	}
+	return t.send(poolKey{host: r.URL.Host}, r)
 }
 
 func (t *transport) CloseIdleConnections() {
@@ -165,5 +147,4 @@ func (t *transport) CloseIdleConnections() {
 	for _, p := range t.pools {
 		p.CloseIdleConnections()
 	}
-	clear(t.pools)
 }
