@@ -6,7 +6,6 @@ import (
 	"bufio"
 	"bytes"
 	"context"
-	"io"
 	"net"
 	"net/http"
 	"runtime"
@@ -45,7 +44,7 @@ func TestAKeptConnectionFitsItsShareOfMemory(t *testing.T) {
 	before, answers := heapAndStacks(), bufio.NewReader(nil)
 	var conns []net.Conn
 	send := func(conn net.Conn, from int, body []byte) {
-		request := must.Get(http.NewRequest("POST", "http://relay"+api.PollinatePath+"?pollen=1", bytes.NewReader(body)))
+		request := must.Get(http.NewRequest(http.MethodPost, "http://relay"+api.PollinatePath+"?pollen=1", bytes.NewReader(body)))
 		request.Header.Set("X-Forwarded-For", client(from).String())
 		must.Do(request.Write(conn))
 	}
@@ -54,7 +53,8 @@ func TestAKeptConnectionFitsItsShareOfMemory(t *testing.T) {
 		defer conn.Close()
 		send(conn, n, note(1))
 		answers.Reset(conn)
-		must.Get(io.Copy(io.Discard, must.Get(http.ReadResponse(answers, nil)).Body))
+		response, err := http.ReadResponse(answers, nil)
+		readReply(t, response, err).want(t, 200, api.Durable)
 		conns = append(conns, conn)
 	}
 	idle := (heapAndStacks() - before) / count
