@@ -10,7 +10,6 @@ Stricter checks found those with R, and following leads or testing fixes those w
 | Id | What happens | State | Test | Journal |
 |---|---|---|---|---|
 | K1000 | A log that hands out tags only while the pool of carriers has the most colluders places 23.5% of them, not 20% | open | expected to fail: `TestNoHoursPoolHasMuchMoreThanItsShareOfColluders` (mixstudy) | [K1000](bugs/k1000-the-pools-worst-hour.md) |
-| K982 | The almanac's index has no share of a relay's memory, so a mature relay whose connections are full spends half its core on the collector | open; no fix tried | none: it shows only on real, full cores, with 4 GiB of pages | [K982](bugs/k982-almanac-has-no-share-of-memory.md) |
 | K981 | A log that allows ten requests a minute and says `Retry-After: 1` refuses about ten for each answer | open: one fix was tried | expected to fail: `TestALogThatAllowsTenRequestsAMinuteServesMostOfThem`, with too short a pause (sim) | [under load](logs-under-load.md#open) |
 | K951 | A site that cannot call out, and has an auditor but no crowd, keeps its forks until it can | open; no fix tried | expected to fail: `TestAForkGetsOutOfASiteThatHasAnAuditor` (sim) | [K951](bugs/k951-a-site-with-an-auditor.md) |
 | K942 | A retired log has no pollen once it is listed again, if its auditors left while it was unlisted | open; no fix tried | expected to fail: `TestThePollenOfARetiredLogOutlivesAuditorsThatLeaveWhileItIsUnlisted` (sim) | [K942](bugs/k942-pollen-of-a-relisted-log.md) |
@@ -81,7 +80,7 @@ Stricter checks found those with R, and following leads or testing fixes those w
 | K186 | With 4 to 6 relays, acknowledged heads wait while only one is up | open: by reasoning, no fix keeps a parcel from one custodian | expected to fail: `TestTheLastOfFourRelaysGetsAnAcknowledgedForkOut` (sim) | [k186](bugs/k186-heirs-that-cannot-take-over.md) |
 | K185 | A head that begins to conflict while it rests in custody is not moved ahead. Where over a fifth of offers vanish, a burst's last heads leave slowly | open | expected to fail, for the first: `TestAHeadThatBeginsToConflictInALongBacklogGoesAhead` (mix) | [road-switch](road-switch.md), [road-flow-control](road-flow-control.md) |
 | K184 | Across a split, a one-way path through two relays took 226 s, and longer ones can pass ten minutes | open | allowed to fail: `TestAOneWayPathThroughFortyRelaysCarriesEvidenceInTenMinutes` (feed, long) | [threat-model](../docs/threat-model.md#limits-of-exposure) |
-| K183 | With all nodes on one core, receipts nearly stop for 20 s after a partition heals, and then stay at a third | open | none: it shows only on real, full cores | [mending-from-memory](mending-from-memory.md) |
+| K183 | With all nodes on one core, receipts nearly stop after a partition heals, and take most of a minute to recover | open | none: it shows only on real, full cores | [mending-from-memory](mending-from-memory.md), [floor](one-pool-and-the-floor.md#what-keeps-the-marks) |
 | K182 | One liar that floods auditors can take half their time. Over 6,400 heads a second that one log does not answer for slow all logs | open | expected to fail, for the first: `TestOneOfFourRelaysTakesLittleOverAQuarterOfAFullRoad` (runner) | [K182](bugs/k182-one-relay-takes-half.md) |
 | K181 (rest) | A relay far past its capacity closes TLS connections unread, also those that bring a fork | open | expected to fail: `TestARelayWithTLSReadsAForkBeforeItHangsUp` (intake) | [retry](retry-must-not-multiply.md) |
 | K178 | At full size the network collapsed, and did not recover within the run: at a cold peak of 110,000 a second, with 1,000 nodes, and in a partition on slow machines. Not run since K250 to K253 were fixed | open | none: the `full-*` scenarios need many machines | [full-scale](full-scale.md) |
@@ -111,7 +110,7 @@ Stricter checks found those with R, and following leads or testing fixes those w
 | K159 | On full cores, an edition starts an overload that outlasts it | open: a serving node paces its pulls, and two changes to `Keep` brought no gain | none, since it needs real cores; `zones/third-replaced` with 40 nodes at 350 a second on three cores | [K159](bugs/k159-an-edition-lifts-every-brake.md) |
 | K142 | An auditor that restarted soon after a network's founding waited for a dead relay | fixed, unless d59e502 founded it or the auditor lost its disk in those seconds: then it cannot know | `TestAnAuditorCountsTheNewDisksBesideWhichItCaughtUp` (feed) | [k142](bugs/k142-half-founded.md) |
 | K141 | At full size, a slow log multiplies the auditors' work, and can take one past its 1 GiB | fixed in the simulation and among 12 auditors, and not run at full size; each auditor still checks and stores every unresolved head | `TestASlowLogGetsEachQuestionOnceAndFewAtATime`, `TestAFloodAtASilentLogIsHeldEverywhereAndHoldsUpNoOtherLog` (sim) | [slow log](a-slow-log-got-more-work.md), [one line](heads-that-wait-for-their-log.md) |
-| K48 | With too few cores the network falls behind, and forks wait | partly fixed: at twice the capacity no old fork is lost while the spool has room. One relay serves 40 to 96% of its capacity beyond it, refuted forks can miss 5 s, and a cold network had not recovered 36 s after ten times | expected to fail: single goals in `surge_goals_test.go` (sim); allowed to fail: `TestFloodReplayOnItsShareOfCores` (test/scenarios) | [k48](bugs/k48-overload.md), [simulated](simulated-overload.md), [spool](spooling-unread-heads.md) |
+| K48 | With too few cores the network falls behind, and forks wait | partly fixed: at twice the capacity no old fork is lost while the spool has room. Reading and resetting connections leaves one relay 40 to 95% of its capacity, refuted forks are lost from four times a mature one's, and clients that retry prolong an overload by 30 s or more | expected to fail: single goals in `surge_goals_test.go` (sim); allowed to fail: `TestFloodReplayOnItsShareOfCores` (test/scenarios) | [k48](bugs/k48-overload.md), [simulated](simulated-overload.md), [spool](spooling-unread-heads.md), [floor](one-pool-and-the-floor.md#what-keeps-the-marks) |
 | K132 | An auditor keeps a lying relay's heads without a bound | open | expected to fail: `TestARelayCannotBringAnAuditorUnstampedHeadsWithoutEnd` (home) | [gaps](store-gaps.md) |
 | K89 | A small shortage starves the busiest relays, and a slow door kept a burst's first clients waiting | the door is fixed; the road partly: the busiest relay is 39 to 45 s behind, and was 67 | expected to fail: `TestACrowdedRoadStarvesNoRelay` (mix); `TestTheFirstClientsOfABurstAreServedWithinASecond` (intake), `TestAHeadThatIsDrawnAgainKeepsItsPlace` (flow) | [k89](bugs/k89-shortage.md) |
 | K70 | After a burst or an outage, the backlog sustained itself | partly fixed: it shrinks, but near capacity the busiest relay drains too slowly (K89), and on one core the store's mending after a partition held up the drain (no test) | `TestALateReceiptCountsOnce` (flow), `TestOverloadMakesNoWorkAndHidesNoFork` (sim) | [switch](road-switch.md), [cases](overload-cases.md) |
@@ -141,6 +140,7 @@ The [threat model](../docs/threat-model.md#what-no-design-avoids) argues that no
 
 | Id | What happens | State | Test | Journal |
 |---|---|---|---|---|
+| K982 | The almanac's index had no share of a relay's memory, so a mature relay whose connections were full spent half its core on the collector | fixed: that relay's live heap is a quarter smaller | `TestAPageTakesNoMoreMemoryThanItIsCountedFor` (library), `TestAKeptConnectionFitsItsShareOfMemory` (intake) | [K982](bugs/k982-almanac-has-no-share-of-memory.md) |
 | K980 | Pages said of a relay's URL what they could not know | fixed | `TestWithoutACrowdAShutRelayDoesNotSayThatItTakesHeads`, `TestARelayWithoutAuditorsDoesNotBlameItsURL`, `TestAnAuditorDoesNotFileAShutRelayAmongTheWell` (sim) | [K980](bugs/k980-pages-that-could-not-know.md) |
 | K931 | Clients stopped following a ticket at `held` | fixed | `TestAVictimFollowsAHeldTicketToItsVerdict` (client) | [K931](bugs/k931-clients-stop-at-held.md) |
 | K970 | Two neighbours that withheld their word for one public head saw a question whenever it was handed in | fixed: it takes three | `TestNeighboursThatWithholdAWordDoNotSeeWhenItsHeadIsHandedIn` (sim) | [K970](bugs/k970-withheld-word.md) |

@@ -94,3 +94,17 @@ So little was left to cut. A new pollen now encodes only the grains that changed
 A busy relay spent 8% on proofs from the mirror's store. The likely cause is that hand-ins under two pollens overlap, and can leave a log aimed at the older. It now keeps both aims. That was not run at full size.
 
 A quiet relay of a cold network spends a 32nd of its core on verifying new pages. A slower pace would flatter short runs and save nothing, since each head is verified once. It stays.
+
+## What keeps the marks
+
+| Id | Why it stays |
+|---|---|
+| K48 | The floor above. In the simulation, timely acknowledgements and recovery in 10 s fail wherever clients retry, and refuted forks take up to 6 to 14 s where slow cores are full. Only the slow relays' mark on recovery after the last retries went. |
+| K70 | What is left of it is K89 and K183. |
+| K89 | Its test left 2,269 and 3,422 of 34,524 heads. A window for quiet relays would cure it, and [lets a flood delay everybody](bugs/k89-shortage.md#why-the-window-went-k110). |
+| K141 | Cold starts with slow logs pass, simulated and among three real auditors. It needs a run at full size with slow logs. |
+| K178 | It needs runs at full size. |
+| K181 | A TLS handshake costs three times as much as serving a mature hand-in, so a relay that is short of CPU cannot read what it turns away. A proxy can end TLS for it. |
+| K183 | One run of `surge -cores 1 -capacity 300,840 -shorten 2 partition` still showed it. Receipts fell to 70 a second after the heal, and stayed under 320 for 40 s, where 420 were needed. The backlog then drained, and the worst fork took 78 s. |
+
+K180 was already fixed.

@@ -7,6 +7,8 @@ An old fork looks like any old head, so to keep it means to keep all. The disk h
 
 ## What was built
 
+The two readers have since [become one](one-pool-and-the-floor.md).
+
 One pool in memory evicts the heaviest sources first, and keeps a client's repeated tries once. Light sources' heads go on to a spool on the disk, sealed and unverified. [The manual](../docs/overload.md#heads-that-were-turned-away) has the rules.
 
 `TestSlowRelaysWorkOnAtTwiceTheirCapacity` (sim), one run a row. Each row has the kept changes above it.
