@@ -131,3 +131,50 @@ func TestAHeadAheadOfEveryAuditorsPollsWaitsLessAmongManyAuditors(t *testing.T) 
 		}
 	}
 }
+
+// answerOthers has the log answer one new head, so that it keeps up with a short line.
+func (l *line) answerOthers(now ticks) {
+	l.asking++
+	l.endQuestion(true, now)
+}
+
+func TestALogThatKeepsUpAndStallsManyQuestionsPutsThemOffByAMinuteAtMost(t *testing.T) {
+	const heads = 200
+	l, _ := filledLine(heads)
+	gone := map[ticks]int{}
+	for now := ticks(1); len(l.bySubject) > 0 && now <= longTime; now++ {
+		l.answerOthers(now)
+		gone[now] = len(l.giveUp(now, false, placesOfLog))
+	}
+	if len(l.bySubject) > 0 || gone[turnTime] != earlyBurst || gone[2*turnTime] != 1 || gone[longTime] != heads-earlyBurst-10 {
+		t.Errorf("%d go at first, %d a turn later and %d at last; %d stay", gone[turnTime], gone[2*turnTime], gone[longTime], len(l.bySubject))
+	}
+}
+
+func TestALogThatFallsSilentLosesItsLinesPatience(t *testing.T) {
+	l, _ := filledLine(200)
+	for range 1000 {
+		l.answerOthers(0)
+	}
+	if at, heads := firstToGo(l, func(ticks) {}); at != silentTime || heads != earlyBurst {
+		t.Errorf("%d heads go at tick %d", heads, at)
+	}
+	for now := silentTime + 1; now <= turnTime; now++ {
+		l.giveUp(now, false, placesOfLog)
+	}
+	if len(l.bySubject) > 0 {
+		t.Errorf("%d heads still wait", len(l.bySubject))
+	}
+}
+
+func TestALogThatKeepsUpIsAskedAboutAHeadThatWasPassedOver(t *testing.T) {
+	l, _ := filledLine(maxAsking + 1)
+	for range 100 {
+		l.answerOthers(turnTime)
+	}
+	l.enter(1, askLog, turnTime)
+	l.endQuestion(true, turnTime)
+	if next := l.nextToAsk(turnTime); next.came != 0 {
+		t.Errorf("the next head came at tick %d", next.came)
+	}
+}
