@@ -253,14 +253,21 @@ func (j *Judge) dismiss(keys []feed.Key, onlyOpen bool) {
 	defer j.deciding.Unlock()
 	var b kv.Batch
 	var dropped []feed.Key
+	anyRefused := map[head.LogID]bool{}
 	for _, key := range keys {
+		log := entry.LogOf(key)
+		if _, known := anyRefused[log]; !known {
+			anyRefused[log] = j.hasRefusedLinks(log)
+		}
 		record, held := j.Feed.Get(key)
 		switch open := j.IsOpen(key); {
 		case !held || j.staysPublic(record):
 		case open:
 			b.Delete(openKey(key))
-			j.dropRefused(&b, key)
-			j.with(entry.LogOf(key), func(d *docket) { d.unresolved-- })
+			if anyRefused[log] {
+				j.dropRefused(&b, key)
+			}
+			j.with(log, func(d *docket) { d.unresolved-- })
 			dropped = append(dropped, key)
 		case !onlyOpen && !j.isRecent(key):
 			dropped = append(dropped, key)
