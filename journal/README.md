@@ -54,7 +54,7 @@ Stricter checks found those with R, and following leads or testing fixes those w
 | K223 | docs/promises.md states two rules that K181 and K171 break | open until those are fixed: the rules stand, and the page names the breaks | none of its own: those of K181 and K171 | [contradictions](contradictions.md) |
 | K220 | A relay that reaches only one of 400 others can need over 40 s to find it, with no known bound | open: did not show in 80 runs | allowed to fail: `TestHeadsFindTheOneRelayInReach` (mix) | [k220](bugs/k220-one-relay-in-reach.md) |
 | K219 | CI met its 25 minutes only with warm caches | open | none: a figure of speed | [ci-time](ci-time.md) |
-| K216 | A client that names its own relays, all in a lost zone, gets no acknowledgement. If all that answer have an old directory, a head under a new key is refused | open | expected to fail, for a part: `TestAHeadUnderANewKeyOpensThoughAllRelaysHaveAnOldDirectory` (client) | [threat-model](../docs/threat-model.md#limits-of-exposure) |
+| K216 | A client that names its own relays, all in a lost zone, gets no acknowledgement. If all that answer have an old directory, a head under a new key is refused | open | expected to fail, for a part: `TestAHeadUnderANewKeyOpensThoughAllRelaysHaveAnOldDirectory` (client) | [sites](sites.md#a-lost-zone), [threat-model](../docs/threat-model.md#limits-of-exposure) |
 | K215 | The median acknowledgement takes 114 ms, against about 16 at d59e502, and a core takes 5,400 new heads a second against 8,200 | open | none: a figure of speed | [performance](../docs/performance.md) |
 | K214 | The goals for cost are missed: a cold hand-in takes over 3 ms for 1.5, a mature one over 0.5 ms for 0.3, and a core serves about 7,000 a second for 10,000 | open | none: a figure of speed | [performance](../docs/performance.md) |
 | K213 | Goals at full size are missed: the peak costs 0.58 ms a hand-in for 0.3, its tenth relay takes no new heads, and with a zone lost 95.5% are acknowledged in 2 s | open | none: a figure of speed | [where the time goes](where-the-time-goes.md) |
