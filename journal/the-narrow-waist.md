@@ -84,6 +84,9 @@ The slowest 1% of heads stayed 52 s at their carriers, and 20,000 a second went 
 That these explain the slow drain is inferred, and the full-size run was not repeated for this page. In it auditors also spent a third of their time on each other's unresolved heads.
 A first form of that test waited for the whole drain, with only the round's links open. It took 33 s before, and had 345 of 128,000 heads left at 25 s after. A link is judged slow only against the other open ones, so few heads moved to the pool.
 
+On starved cores a refuted fork is slower than in the grid. In `TestANetworkWorksOnWithHalfOfEachCore` the worst took 5.3 to 9.6 s before, and 8.8 to 14.6 s after, in four runs each. The cause is not traced.
+Wrong guess: that the entry had exposed them sooner than a busy home. Sending conflicting heads to the carrier's own auditors gave 8.8 to 11.2 s against 9.6 to 14.7, in six runs each, and was not kept.
+
 ## What stands in the way
 
 - Most frames that are left run between quiet relays and carriers: a quiet relay has 8 heads in a round, and each needs a carrier of its own.

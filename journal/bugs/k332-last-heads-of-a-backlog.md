@@ -8,6 +8,6 @@
 
 **Tried.** A relay's patience came from its last 64 trips, however old or few. Trips now count for 20 s, and it takes three slow ones (3f10644c).
 With that and [the narrow waist](../the-narrow-waist.md), one run drained in 56 s, and one with only the 20 s in 67. So it is no cure. In the first, 37 heads were left after 20 s and 6 after 40 s.
-The last two already had a copy at an auditor, so they were not waiting for a liar.
+The last two already had a copy at an auditor, so they were not waiting for a liar. With the carriers' smaller advance, one run took 47 s.
 
 **Test.** `TestOverloadOf480NodesMakesNoWorkAndHidesNoFork` (sim) keeps its limit, and excuses one head in a thousand there. With more it fails. The small network has no excuse.
