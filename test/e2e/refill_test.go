@@ -22,7 +22,6 @@ import (
 	"keelstone.example/treepollen/internal/rig/procstat"
 	"keelstone.example/treepollen/internal/rig/simlog"
 	"keelstone.example/treepollen/internal/shared/api"
-	"keelstone.example/treepollen/internal/shared/entry"
 	"keelstone.example/treepollen/internal/shared/feed"
 	"keelstone.example/treepollen/internal/shared/home"
 	"keelstone.example/treepollen/internal/shared/mirror"
@@ -195,9 +194,9 @@ func (r *refill) fill(stores []*kv.Disk, sizes []int64) {
 	batches := make([]kv.Batch, len(stores))
 	for _, size := range sizes {
 		h, bridge := r.provenHead(size)
-		key, came := entry.HeadKey(h), time.Now().Unix()-size%(7*24*3600)
+		came := time.Now().Add(-time.Duration(size%(7*24*3600)) * time.Second)
 		for i := range batches {
-			batches[i].Set(kv.Key(kv.SpaceHome, kv.Uint(home.SpotOf(h.LogID(), size)), key[:]), append(kv.Uint(came), entry.Encode(h, bridge)...))
+			home.Put(&batches[i], home.Judged{Head: h, Bridge: bridge}, came)
 		}
 	}
 	for i, store := range stores {
