@@ -26,7 +26,7 @@ Their shard tables are signed, and may name two relays of a site until the next 
 A ticket ends in 40 bits of a hash of its relay's name and its own random part. So the relay that gets it asks only the issuer, and a made-up ticket costs no call.
 Asking all would show tickets to a relay that only claims the URL. Nothing of the client goes along.
 
-A peer may make 1,000 calls a second, which a cold site's collects would pass. So the tickets that wait for one relay share a call: 1,000 at once took under ten. One client has at most 32 waiting.
+A peer may make 1,000 calls a second, which a cold site's collects would pass. So the tickets that wait for one relay share a call: 1,000 at once take at most ten. One client has at most 32 waiting.
 The first version slept after each call, and so outlived its relay. The simulation showed that at once.
 
 A canary goes on to the relay that it names. One canary for the whole site would have been less code at the relay, but a relay that drops would then lose only every third, and never two in a row.
@@ -58,7 +58,8 @@ A cold site also passes on two collects of three. It has not been measured with 
 
 ## What `check` sees of slowness
 
-Wrong guess: that timing 40 hand-ins would do. On a kept connection they took 96 to 214 ms at a starved relay whose clients mostly waited to be accepted. On new connections they took 736 ms, and `check` failed.
+Wrong guess: that timing 40 hand-ins would do. On a kept connection they took 96 and 214 ms at a starved relay that answered a twentieth of its clients. Those probably waited to be accepted, so each hand-in now has a new connection.
+In one run on full cores that still passed, perhaps because the starving had ended. In a cleaner one, with a relay on about a tenth of a core, the median was 736 ms and `check` failed.
 The relay's own histogram begins after the accept, and said 0.2 to 0.3 s in that run. So the rule `RelayIsSlow` misses that wait too.
 
 The other blind spot is the reverse. `check` has only public heads, and a relay answers those first. A public figure would show how busy a relay is, so `--metrics` reads the private port.
