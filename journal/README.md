@@ -110,7 +110,7 @@ Stricter checks found those with R, and following leads or testing fixes those w
 | K159 | On full cores, an edition starts an overload that outlasts it | open: a serving node paces its pulls, and two changes to `Keep` brought no gain | none, since it needs real cores; `zones/third-replaced` with 40 nodes at 350 a second on three cores | [K159](bugs/k159-an-edition-lifts-every-brake.md) |
 | K142 | An auditor that restarted soon after a network's founding waited for a dead relay | fixed, unless d59e502 founded it or the auditor lost its disk in those seconds: then it cannot know | `TestAnAuditorCountsTheNewDisksBesideWhichItCaughtUp` (feed) | [k142](bugs/k142-half-founded.md) |
 | K141 | At full size, a slow log multiplies the auditors' work, and can take one past its 1 GiB | fixed in the simulation and among 12 auditors, and not run at full size; each auditor still checks and stores every unresolved head | `TestASlowLogGetsEachQuestionOnceAndFewAtATime`, `TestAFloodAtASilentLogIsHeldEverywhereAndHoldsUpNoOtherLog` (sim) | [slow log](a-slow-log-got-more-work.md), [one line](heads-that-wait-for-their-log.md) |
-| K48 | With too few cores the network falls behind, and forks wait | partly fixed: at twice the capacity no old fork is lost while the spool has room. Reading and resetting connections leaves one relay 40 to 95% of its capacity, refuted forks are lost from four times a mature one's, and clients that retry prolong an overload by 30 s or more | expected to fail: single goals in `surge_goals_test.go` (sim); allowed to fail: `TestFloodReplayOnItsShareOfCores` (test/scenarios) | [k48](bugs/k48-overload.md), [simulated](simulated-overload.md), [spool](spooling-unread-heads.md), [floor](one-pool-and-the-floor.md#what-keeps-the-marks) |
+| K48 | With too few cores the network falls behind, and forks wait | partly fixed: at twice the capacity no old fork is lost while the spool has room. Reading and resetting connections leaves one relay 40 to 95% of its capacity, refuted forks are lost from four times a mature one's, and a cold network on one core had not recovered 90 s after two minutes at ten times | expected to fail: single goals in `surge_goals_test.go` (sim); allowed to fail: `TestFloodReplayOnItsShareOfCores` (test/scenarios) | [k48](bugs/k48-overload.md), [simulated](simulated-overload.md), [spool](spooling-unread-heads.md), [floor](one-pool-and-the-floor.md#what-keeps-the-marks) |
 | K132 | An auditor keeps a lying relay's heads without a bound | open | expected to fail: `TestARelayCannotBringAnAuditorUnstampedHeadsWithoutEnd` (home) | [gaps](store-gaps.md) |
 | K89 | A small shortage starves the busiest relays, and a slow door kept a burst's first clients waiting | the door is fixed; the road partly: the busiest relay is 39 to 45 s behind, and was 67 | expected to fail: `TestACrowdedRoadStarvesNoRelay` (mix); `TestTheFirstClientsOfABurstAreServedWithinASecond` (intake), `TestAHeadThatIsDrawnAgainKeepsItsPlace` (flow) | [k89](bugs/k89-shortage.md) |
 | K70 | After a burst or an outage, the backlog sustained itself | partly fixed: it shrinks, but near capacity the busiest relay drains too slowly (K89), and on one core the store's mending after a partition held up the drain (no test) | `TestALateReceiptCountsOnce` (flow), `TestOverloadMakesNoWorkAndHidesNoFork` (sim) | [switch](road-switch.md), [cases](overload-cases.md) |

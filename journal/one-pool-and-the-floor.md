@@ -60,6 +60,10 @@ Bursts took 50 or 60 s, and not the goal's 120. Capacities are from a ramp of 8 
 - **Logs that allow 75 requests a second** (`-cores 3 -capacity 900,2400 -shorten 2 cold`): all 85 forks were out, the worst in 9.0 and 8.5 s. Relays took 166 and 147 MiB, and auditors 407 and 352.
 - The mature relay's ramp was worse with the new code, and its long bursts were not. [Three pairs of runs](bugs/k982-almanac-has-no-share-of-memory.md) found no slower door.
 
+**The goal's whole two minutes are worse.** At 376c781c the cold network got 4,000 a second for 120 s, and then 265, in one run on four cores of a busy machine. It had not recovered 90 s later:
+14 hand-ins a second were timely, and 103 of 105 refuted forks were out. Refusing the retries left the road 310 heads a second, of about 1,000. So the 67,000 that waited were over three minutes of work, and nearly all clients were refused again.
+The backlog was shrinking by about 150 a second. Admitting by the calm pace would end that loop, but would promise too much on a road that stays slow. It was not built.
+
 ## Where 90% and every fork exclude each other
 
 A mature relay at twice its capacity, by its profile, spends this on each hand-in that it resets:
@@ -99,7 +103,7 @@ A quiet relay of a cold network spends a 32nd of its core on verifying new pages
 
 | Id | Why it stays |
 |---|---|
-| K48 | The floor above. In the simulation, timely acknowledgements and recovery in 10 s fail wherever clients retry, and refuted forks take up to 6 to 14 s where slow cores are full. Only the slow relays' mark on recovery after the last retries went. |
+| K48 | The floor above. In the simulation, timely acknowledgements and recovery in 10 s fail wherever clients retry, and refuted forks take up to 5 to 14 s where slow cores are full, against 4 to 8 s at e9bdd336; the cause was not sought. Only the slow relays' mark on recovery after the last retries went. |
 | K70 | What is left of it is K89 and K183. |
 | K89 | Its test left 2,269 and 3,422 of 34,524 heads. A window for quiet relays would cure it, and [lets a flood delay everybody](bugs/k89-shortage.md#why-the-window-went-k110). |
 | K141 | Cold starts with slow logs pass, simulated and among three real auditors. It needs a run at full size with slow logs. |
