@@ -1,46 +1,54 @@
 # A slow log got more work
 
-Runs of 400 relays and 80 auditors did not recover from a partition or a power cut (K141). The logs' servers ran out of
-descriptors, and one auditor had 3,800 sockets. Auditors held up to 13,600 unresolved heads, and 24,000 after a peak of 110,000 hand-ins a second.
+**Problem.** At full size, cold, and offered 110,000 hand-ins a second, receipts fell from 92,000 a second to 35,000. In three auditors' profiles, 27% of the CPU took in other auditors' entries, mostly unresolved heads, and 3 to 11% reviewed them.
+The logs were honest. Homes measured 15 ms for a typical answer and 4.8 s for the slowest 1%. Each head that a home gave up cost 80 checks, writes and dismissals, which made the homes slower still.
 
-## Causes
+## Which rule gave them up
 
-1. A home broke off its question after 2 s. Over HTTP/1.1 that closes the connection, and Go lets an abandoned dial go on. The next
-   160 heads then dialled anew. A log that needed over 2 s did all its work in vain.
-2. The review asked each question again, 16 at a time. After the peak, unresolved heads had come at 850 a second and went at 230.
-3. Every auditor read every unresolved head's record in each pass, though it is a home to 3 in 80. That was 14% of the auditors' CPU at the peak.
-4. Every auditor verifies and stores each late head. Taking blocks was 5 to 16% of their CPU.
+No counter says. The run had 22,900 requests a second that took 241 ms on average, which is 69 open at each auditor. So the lines of busy logs were probably at their bound of 64 questions.
+By the time spent on signatures, about 1,100 heads a second went to everyone. The simulation shows three ways, and the run's figures fit all of them:
 
-One guess was wrong: evidence does not share a queue with unresolved heads. It goes in the Main lane, which has its own blocks and polls.
+- An answer takes over 5 s.
+- The log stands still for over 2 s, and its whole line goes.
+- Heads queue. The newest is asked about first, so the others reach 5 s, though the log would soon have answered all.
 
-## Changes
+## Options
 
-- A question outlives its head's wait, up to 256 for a log, and its answer decides the head.
-- First questions share 64 open requests for each log. One that queues for 4 s counts as throttled, so the log is not blamed.
-  This caps an auditor's first questions at 800 requests a second for a log that is 80 ms away.
-- A pass reads about 64 of the old heads that are other homes' to clear. Recent heads and those in evidence are always read. Its gain is not measured.
-
-`TestASlowLogGetsEachQuestionOnceAndFewAtATime` gives three auditors 400 old heads of a log that takes 3 s for a proof.
-
-| | Before | After |
-|---|---|---|
-| Requests | 800 | 400 |
-| Abandoned | 400 | 0 |
-| Most open at one auditor | 143 | at most 80 |
-| A fork among them is held everywhere after | 2.2 s | 2.2 s |
-| All are decided after | 51 s | 12 s |
-
-## Options not taken
-
-| Option | Why not |
+| Option | |
 |---|---|
-| `MaxConnsPerHost` | Polls would queue behind questions, and logs that share a host behind each other. |
-| One bound for all questions | A log that hangs on some requests would keep the review's in the queue, where they do not count as withholding. |
-| Wait longer than 2 s for a log that still answers | A log could then delay "held" at will. |
+| **While a log keeps up, only its oldest few heads go early, and the rest wait up to a minute** (f66f1d96) | Chosen. [The rule](../docs/judging.md#waiting-for-the-log). For any other log the waits are as before. |
+| Let the heads within the existing rate go early | Not built. That rate is four a second for each home, so 320 for a log, with a burst of 20,000. A few busy logs would publish as much as before. |
+| A longer wait for every log that answers | Not built. A line has 4,096 places, so a log that cannot keep up would hold up the others at 70 heads a second. |
+| A longer wait, and still the newest first | Not built. Under lasting load the oldest never get a turn, and a full line gives up nearly as many as the bulks allow. |
 
-## Open
+In `TestALogThatIsSometimesSlowGetsFewHeadsPublishedAndHidesNoFork`, one home gets 3,000 heads in 20 s. The log never answers about a fork that comes a second before the end. One run before and two after, in simulated time:
 
-[A later change](heads-that-wait-for-their-log.md) replaced the places and the queue for requests.
+| The log | Heads published, before | After | The fork is held, before | After |
+|---|---|---|---|---|
+| takes 8 s for one answer in twenty | 150 | 20 | 5 s | 11.2 s |
+| stands still for 4 s | 270 | 16 (one run) | 3 s | 3 s |
+| answers 107 a second | 667 | 20 | 5.7 s | 11.4 s |
 
-Cause 4 stays: "held" must not wait for the log, so each late head still goes to every auditor once. Only the places for each log bound that.
-Relays also spend a tenth of their CPU on tours and on comparing evidence during such runs.
+The first try did not help the second case. A line was forgotten whenever it was empty for a tick, and the log's pace with it.
+
+**The price.** A log that answers briskly and stalls many chosen questions can keep a fork at its home and its relay for a minute, plus the bulks, where it was 5 s. One that stalls only that question gains nothing.
+Under lasting overload a line is served oldest first, so an old fork can wait 40 s in it. A full line withholds credit, and so slows the heads of other logs too.
+
+## What an unresolved head costs the others
+
+| Share of an auditor's CPU, in that run at 100 s | |
+|---|---|
+| Checking it | 12% |
+| Dismissing it, which is three reads, a scan and a write | 5.5% |
+| Storing it | 4% |
+| The review's scans | 3.4% |
+| Looking for its rivals | 1.7% |
+
+The scan looked for the links of refused witness calls, which few logs have. It is now made once for each log in a batch (1399ac1c), which by that profile saves 1.5% of the CPU.
+A benchmark on a busy machine could not show it: 19, 27 and 25 µs a dismissal before, and 29, 20 and 20 after. The rest is unchanged. Publishing fewer heads is worth more than all of it.
+
+## What stands in the way
+
+- A log that is silent for 5 s, or is over 40 s behind, still has its heads published in bulk, at up to 6,400 a second. So does one whose rate limit leaves no turn.
+- A relay offers a head again after 10 s. The repeat shares its question, but takes a place in the line.
+- The figures above are simulated. They do not show how much of the fall in receipts this loop caused.
