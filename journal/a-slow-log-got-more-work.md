@@ -21,12 +21,12 @@ By the time spent on signatures, about 1,100 heads a second went to everyone. Th
 | A longer wait for every log that answers | Not built. A line has 4,096 places, so a log that cannot keep up would hold up the others at 70 heads a second. |
 | A longer wait, and still the newest first | Not built. Under lasting load the oldest never get a turn, and a full line gives up nearly as many as the bulks allow. |
 
-In `TestALogThatIsSometimesSlowGetsFewHeadsPublishedAndHidesNoFork`, one home gets 3,000 heads in 20 s. The log never answers about a fork that comes a second before the end. One run before and two after, in simulated time:
+In `TestALogThatIsSometimesSlowGetsFewHeadsPublishedAndHidesNoFork`, one home gets 3,000 heads in 20 s. The log never answers about a fork that comes a second before the end. One run before and twenty after, which agree, in simulated time:
 
 | The log | Heads published, before | After | The fork is held, before | After |
 |---|---|---|---|---|
 | takes 8 s for one answer in twenty | 150 | 20 | 5 s | 11.2 s |
-| stands still for 4 s | 270 | 16 (one run) | 3 s | 3 s |
+| stands still for 4 s | 270 | 16 | 3 s | 3 s |
 | answers 107 a second | 667 | 20 | 5.7 s | 11.4 s |
 
 The first try did not help the second case. A line was forgotten whenever it was empty for a tick, and the log's pace with it.
