@@ -105,11 +105,16 @@ func (k *Holder) Keep(ctx context.Context, heads []Judged) []Kept {
 	k.spread(ctx, l, slices.DeleteFunc(slices.Clone(errands), l.isSafe), directory.Relay, func(e *errand) int {
 		return max(l.relaysFor(len(l.withRole(directory.Auditor, e.took))), 1)
 	})
+	var due []byte
 	for _, e := range errands {
 		if l.isSafe(e) {
 			e.Outcome = Deposited
+		} else if e.gained && e.proven && !e.inBulk && len(l.Auditors()) >= Copies {
+			// Relays may have missed it, and its next offer gains nothing, so that would make no segment.
+			due = append(due, e.Key[spotSize:]...)
 		}
 	}
+	k.noteDue(due)
 	k.post(slices.DeleteFunc(errands, func(e *errand) bool { return !e.gained }))
 	return kept
 }

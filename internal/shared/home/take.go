@@ -124,6 +124,8 @@ func (k *Holder) take(ctx context.Context, from string, records []replica.Record
 		if o.Key = r.Key; isSegment(r.Key) {
 			all[i].vouched = true
 			o.Value, o.Err = k.takeSegment(ctx, l, from, r)
+			// A home with the header opens no relay's segment, so it must have the heads by then.
+			o.Last = l.isAuditor(from) && !k.room.isLimited()
 			continue
 		}
 		if all[i], o.Err = k.check(l, from, r); o.Err == nil && !all[i].vouched {

@@ -142,9 +142,9 @@ func (b *bucketSum) narrow(f Fetch, bucket byte) (from, to []byte) {
 	return from, to
 }
 
-// digestsIn lists this node's records from the start of a span, and says where it stopped if they are too many.
-func (r *Replica) digestsIn(s Span) (have []Digest, end []byte) {
-	for key, stored := range r.scanSpan(r.config.Disk.ScanListings, Fetch{Span: s}) {
+// digestsIn lists this node's records from the start of a fetch's span, and says where it stopped if they are too many.
+func (r *Replica) digestsIn(f Fetch) (have []Digest, end []byte) {
+	for key, stored := range r.scanSpan(r.config.Disk.ScanListings, f) {
 		if len(have) == r.maxHave {
 			return have, slices.Clone(key)
 		}

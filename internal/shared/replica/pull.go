@@ -15,7 +15,10 @@ var ErrChanged = errors.New("the peer may no longer have what it said")
 // A relay may send so many pages of a span in a row that gain nothing. An honest one has then passed over a gigabyte.
 const maxBarren = 1024
 
-var errBarren = fmt.Errorf("%w: its pages bring nothing", ErrChanged)
+var (
+	errBarren = fmt.Errorf("%w: its pages bring nothing", ErrChanged)
+	errPutOff = fmt.Errorf("%w: the rest of its shard comes first", ErrNotYet)
+)
 
 // Pull is one comparison with one peer, and the fetching of what differs. Send each request of
 // Next, and give its reply to Take or call Fail. Make one at a time for each peer.
@@ -37,6 +40,8 @@ type difference struct {
 	span    Span // what is left; it has no buckets until the peer has given their digests
 	lacking bool // some record could not be taken yet
 	barren  int  // pages since one gained anything
+	// putOff is set once a record was left for the last pass, and isLast during that.
+	putOff, isLast bool
 }
 
 // Pull begins a comparison.
@@ -92,9 +97,13 @@ func (p *Pull) Next() (Request, bool) {
 		}
 	}
 	span.To = nil
-	have, end := p.r.digestsIn(*span)
-	span.To = end
-	return Request{Fetch: &Fetch{Span: *span, Have: have, Floor: p.r.floor}}, true
+	f := Fetch{Span: *span}
+	if p.differ[0].isLast {
+		f.LongFloor = math.MaxInt64
+	}
+	f.Have, span.To = p.r.digestsIn(f)
+	f.Span, f.Floor = *span, p.r.floor
+	return Request{Fetch: &f}, true
 }
 
 // Forgo has the fetch that Next has just returned leave out all that any floor can. The shard counts as lacking those records.
@@ -230,10 +239,15 @@ func (p *Pull) takePage(page []Offer, next []byte) error {
 			return o.Err
 		}
 	}
+	for i, o := range page {
+		if o.Last && o.Err == nil && !d.isLast {
+			page[i].Err, d.putOff = errPutOff, true
+		}
+	}
 	p.r.put(page, true)
 	gained := 0
 	for _, o := range page {
-		if d.lacking = d.lacking || o.Err != nil; o.Gained {
+		if d.lacking = d.lacking || o.Err != nil && !errors.Is(o.Err, errPutOff); o.Gained {
 			gained += len(o.Key) + len(o.Value)
 		}
 	}
@@ -251,6 +265,8 @@ func (p *Pull) takePage(page []Offer, next []byte) error {
 		}
 	case d.span.To != nil:
 		d.span.From = d.span.To
+	case d.putOff && !d.isLast && !d.lacking:
+		d.span.From, d.isLast = nil, true
 	default:
 		p.finishShard()
 	}

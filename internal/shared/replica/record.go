@@ -52,6 +52,8 @@ type Offer struct {
 	Record
 	// Err is nil for a sound record. Any other than ErrNotYet means a forgery. The replica sets that one for want of room.
 	Err error
+	// Last marks a record that stands for others, and has a key no longer than a stem. A pull takes it only after the rest of its shard.
+	Last bool
 	// The replica sets Gained if it wrote the record, and IsNew if it had none of that key.
 	Gained, IsNew bool
 }
