@@ -200,6 +200,7 @@ func upgradedAfterFolding(t *testing.T, budget int64) (*world, *simlog.Log, []he
 			}
 			return true
 		})
+		b.DeleteRange(kv.Key(kv.SpaceListing), kv.End(kv.Key(kv.SpaceListing)))
 		id := heads[0].LogID()
 		b.Delete(kv.Key(kv.SpaceMirror, id[:], []byte("L")))
 		w.Disk(name).WriteSync(&b)

@@ -72,6 +72,8 @@ type Holder struct {
 	firstDuty uint64
 	// lastRan is when an earlier run was last in touch with the other homes.
 	lastRan time.Time
+	// Proven heads that came before unsegmented go to relays one by one.
+	unsegmented int64
 
 	mu      sync.Mutex
 	replica *replica.Replica
@@ -122,6 +124,7 @@ func NewHolder(env host.Env) *Holder {
 	k.state.Store(&state{})
 	k.handover.moved, k.outbox.filled = clock.NewSignal(), clock.NewSignal()
 	k.lastRan = time.Unix(readNote[mark](env.Store, markKey).Time, 0)
+	k.noteUnsegmented()
 	k.adoptMark()
 	k.replica = replica.New(replica.Config{Self: env.Self, Rules: rules{&k.room}, Disk: &k.disk, Life: k.life, Remembered: k.remembered(), Stem: stemSize}, k.under.edition)
 	k.moveSafe()

@@ -197,6 +197,7 @@ func (k *Holder) servePull(ctx context.Context, from string, request replica.Req
 		return reply, ctx.Err()
 	}
 	k.charge(from, time.Microsecond) // It first waits out its earlier questions.
+	k.offerUnsegmented(from, request.Fetch)
 	var isGuest bool
 	spent := k.timed(func() {
 		reply, err = k.replica.Answer(from, request)

@@ -14,9 +14,35 @@ import (
 var (
 	// upgradedKey marks a store that format 3 had taken over from format 2, and not yet restored.
 	upgradedKey = noteKey("u")
+	// unsegmentedKey has the time of an upgrade from format 5 or earlier. The heads from before it are in no segment.
+	unsegmentedKey = noteKey("unsegmented")
 	// unfilledKey marks a relay that was still waiting for its deposits.
 	unfilledKey = kv.Key(kv.SpaceSafe, []byte{0})
 )
+
+// noteUnsegmented tells such a store by its records without listings, so it must come before the replica makes those.
+func (k *Holder) noteUnsegmented() {
+	if hasAny(k.disk.Scan) && !hasAny(k.disk.ScanListings) {
+		writeNote(k.env.Store, unsegmentedKey, clock.Now().Unix()+1)
+	}
+	k.unsegmented = readNote[int64](k.env.Store, unsegmentedKey)
+}
+
+// offerUnsegmented widens a relay's fetch of segments, until the heads that are in none have been folded.
+func (k *Holder) offerUnsegmented(to string, f *replica.Fetch) {
+	l := k.layout()
+	if f != nil && f.LongFloor > 0 && !l.isAuditor(to) && clock.Now().Add(-l.Timing().Window).Unix() < k.unsegmented {
+		f.Exempt = k.unsegmented
+	}
+}
+
+func hasAny(scan func(lo []byte, visit func(key, value []byte) bool)) (has bool) {
+	scan(nil, func(_, _ []byte) bool {
+		has = true
+		return false
+	})
+	return has
+}
 
 // adoptMark keeps a restored store of format 3 from passing for an empty disk.
 func (k *Holder) adoptMark() {

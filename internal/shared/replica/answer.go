@@ -38,6 +38,8 @@ type Fetch struct {
 	Floor int64 `cbor:",omitempty"`
 	// LongFloor is a further floor, for the keys that are longer than a stem.
 	LongFloor int64 `cbor:",omitempty"`
+	// Exempt is set by the node that answers. LongFloor holds for nothing below it.
+	Exempt int64 `cbor:"-"`
 }
 
 // Summary is what a node says of one shard.
@@ -126,7 +128,8 @@ func (r *Replica) page(f Fetch) Reply {
 		}
 		if !wantsAll {
 			l := decodeListing(value)
-			if isBelow(f.Floor, l.height) || len(key) > r.config.Stem && isBelow(f.LongFloor, l.height) || have[l.digest()] {
+			isUnderLongFloor := len(key) > r.config.Stem && isBelow(f.LongFloor, l.height) && !isBelow(f.Exempt, l.height)
+			if isBelow(f.Floor, l.height) || isUnderLongFloor || have[l.digest()] {
 				continue
 			}
 			value, _ = r.config.Disk.Get(key)

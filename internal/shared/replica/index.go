@@ -126,7 +126,7 @@ func (b *bucketSum) narrow(f Fetch, bucket byte) (from, to []byte) {
 		return nil, nil
 	}
 	from, to = []byte{f.Span.Shard, bucket}, f.Span.To
-	if isBelow(max(f.Floor, f.LongFloor), b.highestLong) {
+	if f.Exempt <= f.Floor && isBelow(max(f.Floor, f.LongFloor), b.highestLong) {
 		if b.firstShort == nil {
 			return nil, nil
 		}

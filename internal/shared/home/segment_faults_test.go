@@ -11,6 +11,7 @@ import (
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/bubble"
+	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/shared/entry"
 	"keelstone.example/treepollen/internal/shared/replica"
@@ -71,5 +72,36 @@ func TestAHeadThatACutOffHomeKeptFirstReachesItsRelays(t *testing.T) {
 		h.keys = append(h.keys, entry.HeadKey(signed))
 		time.Sleep(2 * overdueAfter)
 		h.expectOnce("after its receipt", threeRelays...)
+	})
+}
+
+// Relays of format 3 have no proven heads, and those of a later one may all lose their disks.
+func TestHomesGiveRelaysTheHeadsOfAnEarlierRelease(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		h := newHomes(t, 3, 3)
+		var records []replica.Record
+		for size := range int64(40) {
+			j := proven(log.Head(head.Tree{N: 1001 + 100*size}))
+			records, h.keys = append(records, recordOf(j)), append(h.keys, entry.HeadKey(j.Head))
+		}
+		for _, name := range threeAuditors {
+			h.lose(name)
+			writeUnlisted(h.Disk(name), records)
+			h.Disk(name).WriteSync(&kv.Batch{})
+		}
+		for _, name := range threeAuditors {
+			h.boot(name)
+		}
+		time.Sleep(time.Minute)
+		h.expectOnce("after the upgrade", threeRelays...)
+
+		h.keepTile(10)
+		time.Sleep(2 * overdueAfter)
+		for _, name := range threeAuditors {
+			h.Disk(name).WriteSync(&kv.Batch{})
+			h.boot(name)
+		}
+		h.wipe(threeRelays...)
+		h.expectOnce("on new disks", threeRelays...)
 	})
 }
