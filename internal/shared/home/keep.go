@@ -371,7 +371,7 @@ func (k *Holder) serveKeep(ctx context.Context, from string, p push) (short shor
 	var lacking []replica.Record
 	var places []int
 	for i, r := range p.Records {
-		if !p.Repeats || !k.has(r) {
+		if (!p.Repeats || !k.has(r)) && !k.isAheadOfItsHeads(r) {
 			lacking, places = append(lacking, r), append(places, i)
 		}
 	}

@@ -173,6 +173,17 @@ func (k *Holder) remake(header []byte) []byte {
 	return withHeads(s.header, records)
 }
 
+// isAheadOfItsHeads finds a header that is pushed to a home which has yet to pull its heads. It pulls the header too.
+func (k *Holder) isAheadOfItsHeads(r replica.Record) bool {
+	if !isSegment(r.Key) || k.room.isLimited() {
+		return false
+	}
+	var complete bool
+	k.locked(func() { complete = k.replica.Complete(r.Key[0]) })
+	s, ok := parseSegment(r.Value)
+	return ok && !complete && k.remake(s.header) == nil
+}
+
 // takeSegment returns what this node should store of a segment that a peer has brought.
 func (k *Holder) takeSegment(ctx context.Context, l *layout, from string, r replica.Record) ([]byte, error) {
 	s, ok := parseSegment(r.Value)

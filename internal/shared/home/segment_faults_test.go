@@ -3,6 +3,7 @@ package home
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -11,6 +12,7 @@ import (
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/bubble"
+	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/shared/entry"
@@ -103,5 +105,48 @@ func TestHomesGiveRelaysTheHeadsOfAnEarlierRelease(t *testing.T) {
 		}
 		h.wipe(threeRelays...)
 		h.expectOnce("on new disks", threeRelays...)
+	})
+}
+
+func TestAHeadThatAHomeKeptAloneBeforeItCrashedReachesItsRelays(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		h, signed := newHomes(t, 3, 3), log.Head(head.Tree{N: 1})
+		k := h.holders["auditor-0"]
+		h.cut("auditor-0")
+		h.probe(k, slices.Concat(threeAuditors, threeRelays))
+		k.Keep(t.Context(), []Judged{proven(signed)})
+		h.Crash("auditor-0")
+		h.Net.Partition(nil)
+		h.boot("auditor-0")
+		time.Sleep(time.Minute)
+		must.Do(h.keep(h.holders["auditor-0"], signed))
+		time.Sleep(2 * overdueAfter)
+		var symptom error
+		if at := h.holding(entry.HeadKey(signed)); len(at) < 6 {
+			symptom = fmt.Errorf("only %v have the head", at)
+		}
+		knownbug.Expect(t, "K1081", symptom)
+	})
+}
+
+func TestAHeaderThatIsPushedToANewDiskHidesNoSegment(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		h := newHomes(t, 3, 3)
+		h.keepTile(10)
+		source := h.holders["auditor-0"]
+		pull.Handle(source.env.Mux, func(ctx context.Context, from string, request replica.Request) (replica.Reply, error) {
+			if request.Fetch != nil && isAuditor(from) {
+				return replica.Reply{}, errors.New("the disk has failed")
+			}
+			return source.servePull(ctx, from, request)
+		})
+		h.lose("auditor-1")
+		h.lose("auditor-2")
+		h.boot("auditor-1")
+		time.Sleep(3 * postPause)
+		h.expectOnce("before the last home is lost", threeRelays...)
+		h.wipe("auditor-0", "auditor-2")
+		h.awaitRestored(10*time.Minute, threeAuditors...)
+		h.expectOnce("once all are ready", threeAuditors...)
 	})
 }
