@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"time"
+	"unicode/utf8"
 
 	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/host"
@@ -92,7 +93,8 @@ func (s *site) has(relay string) bool {
 }
 
 func (s *site) issuerOf(ticket string) (relay string, found bool) {
-	if len(ticket) != ticketLength {
+	// Bytes that are no text would spoil the call for all tickets in it.
+	if len(ticket) != ticketLength || !utf8.ValidString(ticket) {
 		return "", false
 	}
 	random, mark := ticket[:ticketLength-markLength], ticket[ticketLength-markLength:]

@@ -1,6 +1,8 @@
 package sim_test
 
 import (
+	"crypto/sha256"
+	"encoding/base32"
 	"fmt"
 	"slices"
 	"strings"
@@ -127,6 +129,34 @@ func TestARelayAsksOnlyTheOneOfItsSiteThatGaveATicket(t *testing.T) {
 		w.Crash(w.relays[2])
 		if got, err := collect(other, ticket); err == nil {
 			t.Errorf("a relay that cannot be asked is said to answer %q", got)
+		}
+	})
+}
+
+// Anyone can work out a relay's mark, and tickets share a call.
+func TestATicketThatIsNoTextSpoilsNoOtherClientsCollect(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w, log := oldWorld(t, 6, 3, simlog.Tiles)
+		w.shareURL(w.relays[:3])
+		w.startBusy()
+		door, other := w.Node(w.relays[2]).Relay, w.Node(w.relays[1]).Relay
+		w.Within(time.Minute, "there is pollen", func() bool { return door.Pollen() != nil && len(door.Pollen().Grains) > 0 })
+		_, ticket := door.Admit(t.Context(), intake.HandIn{Client: w.NewClient(), Heads: w.oldHeads(log, 500, 1, 1), Pollen: door.Pollen()})
+		junk := strings.Repeat("\xff", 26)
+		mark := sha256.Sum256([]byte(w.relays[2] + " " + junk))
+		junk += base32.StdEncoding.EncodeToString(mark[:5])
+		var failed atomic.Int64
+		var clients sync.WaitGroup
+		for _, asked := range append([]string{junk}, slices.Repeat([]string{ticket}, 100)...) {
+			client := visitor.Of(w.NewClient())
+			clients.Go(func() {
+				if got, err := other.CollectElsewhere(client, asked, nil); err != nil || (got.Body == nil) != (asked == junk) {
+					failed.Add(1)
+				}
+			})
+		}
+		if clients.Wait(); failed.Load() > 0 {
+			t.Errorf("%d of 101 collects failed", failed.Load())
 		}
 	})
 }
