@@ -67,6 +67,22 @@ func TestAFloodThatOvershootsItsHalfKeepsNobodyElseOut(t *testing.T) {
 	knownbug.Expect(t, "K481", symptom)
 }
 
+// K481 excuses the "retry", and not the loss of the heads that got it.
+func TestAFloodsSpareHeadsLeaveRoomForOtherClientsUnreadOnes(t *testing.T) {
+	inWorld(t, roomyBudget, func(t *testing.T, w *world) {
+		const pace, lead = 10, 100
+		w.door.load = func() mix.Load { return mix.Load{Waiting: 1e7, WaitingBulk: 1e7 - 100, Pace: pace, HasRoad: true} }
+		ended, end := context.WithCancel(t.Context())
+		end()
+		for n := range int64(3 * lead) {
+			w.door.Admit(ended, intake.HandIn{Client: netip.MustParseAddr("10.9.9.9"), Heads: []head.Head{w.open(w.log.Sign(oldSize + n))}, Among: 1})
+		}
+		if ofClients, _ := w.door.Keeps(); !ofClients {
+			t.Error("the flood has taken the other clients' room")
+		}
+	})
+}
+
 func TestUnreadHeadsAreTakenOnlyAsTheRoadTakesThem(t *testing.T) {
 	inWorld(t, roomyBudget, func(t *testing.T, w *world) {
 		const pace, lead = 10, 100
