@@ -1,7 +1,7 @@
 # The journal
 
 This folder has a file for each key decision of the design, with what failed, and `bugs` has one for each bug. This page lists the bugs.
-[Where the time goes](where-the-time-goes.md) has the runs at full size, and further pages have the tests that changed with [the heartbeat](tests-changed-for-the-heartbeat.md), [the door](tests-changed-for-the-door.md) and [the store](tests-changed-for-the-store.md).
+[Where the time goes](where-the-time-goes.md) has the runs at full size, and further pages have the tests that changed with [the heartbeat](tests-changed-for-the-heartbeat.md), [the door](tests-changed-for-the-door.md), [the store](tests-changed-for-the-store.md) and [the waist](tests-changed-for-the-waist.md).
 Ids up to K67 were known of the release b7e22d2, up to K82 of d59e502, and up to K291 of a584703. Independent tests of that release and of its fixes found the later ones; [what those fixes cost](cost-of-the-fixes.md) has a page of its own. Those with N are of the redesign and its fixes. Independent tests found most others: of the core (A, C, D, E, J, O, T, V), the clients (B, L, M, F, S) and the operator's tools (I, P, Q).
 Stricter checks found those with R, and following leads or testing fixes those with G, H, U, W, X, Y and Z. A test's package is in brackets. The tests of open bugs are marked with `internal/machine/knownbug`.
 
@@ -11,6 +11,8 @@ Stricter checks found those with R, and following leads or testing fixes those w
 |---|---|---|---|---|
 | K1081 (rest) | A proven head that a cut-off home stored just before it crashed gets a later receipt, and stays at three auditors and no relay | open | expected to fail: `TestAHeadThatAHomeKeptAloneBeforeItCrashedReachesItsRelays` (home) | [K1081](bugs/k1081-heads-in-no-segment.md) |
 | K1000 | A log that hands out tags only while the pool of carriers has the most colluders places 23.5% of them, not 20% | open | expected to fail: `TestNoHoursPoolHasMuchMoreThanItsShareOfColluders` (mixstudy) | [K1000](bugs/k1000-the-pools-worst-hour.md) |
+| K1090 | A log that stalls many questions and answers the rest has each of its tags shown to about five carriers | open; no fix tried | expected to fail: `TestALogThatStallsOnlyItsTagsHasThemShownToNoMoreCarriers` (sim) | [K1090](bugs/k1090-stalled-tags-meet-more-carriers.md) |
+| K1091 | Where honest relays share URLs, far fewer than 5% of the relays can close rounds | open; no fix tried | expected to fail: `TestATwentiethOfTheRelaysClosesNoRoundWhereTheOthersShareURLs` (round) | [K1091](bugs/k1091-sites-lower-the-liars-borne.md) |
 | K981 | A log that allows ten requests a minute and says `Retry-After: 1` refuses about ten for each answer | open: one fix was tried | expected to fail: `TestALogThatAllowsTenRequestsAMinuteServesMostOfThem`, with too short a pause (sim) | [under load](logs-under-load.md#open) |
 | K951 | A site that cannot call out, and has an auditor but no crowd, keeps its forks until it can | open; no fix tried | expected to fail: `TestAForkGetsOutOfASiteThatHasAnAuditor` (sim) | [K951](bugs/k951-a-site-with-an-auditor.md) |
 | K942 | A retired log has no pollen once it is listed again, if its auditors left while it was unlisted | open; no fix tried | expected to fail: `TestThePollenOfARetiredLogOutlivesAuditorsThatLeaveWhileItIsUnlisted` (sim) | [K942](bugs/k942-pollen-of-a-relisted-log.md) |
@@ -144,6 +146,7 @@ The [threat model](../docs/threat-model.md#what-no-design-avoids) argues that no
 | K1082 | Homes gave relays no proven head from before an upgrade | fixed | `TestHomesGiveRelaysTheHeadsOfAnEarlierRelease` (home) | [K1081](bugs/k1081-heads-in-no-segment.md) |
 | K1081 | A proven head that a cut-off home had stored reached no relay after its later receipt | fixed unless the home crashes | `TestAHeadThatACutOffHomeKeptFirstReachesItsRelays` (home) | [K1081](bugs/k1081-heads-in-no-segment.md) |
 | K1080 | A home that lost its last source during a refill had headers without their heads, so all homes got ready without heads that relays had | fixed | `TestAHomeThatLosesItsLastSourceHalfwayGetsTheRestFromRelays`, `TestAHeaderThatIsPushedToANewDiskHidesNoSegment` (home) | [K1080](bugs/k1080-headers-before-their-heads.md) |
+| K1092 | One ticket that was no text failed all collects that waited for a relay of its site | fixed | `TestATicketThatIsNoTextSpoilsNoOtherClientsCollect` (sim) | [K1092](bugs/k1092-a-ticket-that-was-no-text.md) |
 | K982 | The almanac's index had no share of a relay's memory, so a mature relay whose connections were full spent half its core on the collector | fixed: that relay's live heap is a quarter smaller | `TestAPageTakesNoMoreMemoryThanItIsCountedFor` (library), `TestAKeptConnectionFitsItsShareOfMemory` (intake) | [K982](bugs/k982-almanac-has-no-share-of-memory.md) |
 | K980 | Pages said of a relay's URL what they could not know | fixed | `TestWithoutACrowdAShutRelayDoesNotSayThatItTakesHeads`, `TestARelayWithoutAuditorsDoesNotBlameItsURL`, `TestAnAuditorDoesNotFileAShutRelayAmongTheWell` (sim) | [K980](bugs/k980-pages-that-could-not-know.md) |
 | K931 | Clients stopped following a ticket at `held` | fixed | `TestAVictimFollowsAHeldTicketToItsVerdict` (client) | [K931](bugs/k931-clients-stop-at-held.md) |

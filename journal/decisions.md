@@ -194,6 +194,8 @@ Each page has a problem, the options with their numbers, and what failed. A page
 - [Where the docs contradicted each other](contradictions.md)
 - [The tests that changed for the door](tests-changed-for-the-door.md)
 - [The tests that changed for the heartbeat](tests-changed-for-the-heartbeat.md)
+- [The tests that changed for the store](tests-changed-for-the-store.md)
+- [The tests that changed for the waist](tests-changed-for-the-waist.md)
 - [The tests that were eased before a584703](eased-tests.md)
 - [Five reproductions that no longer reached their trigger](five-stale-reproductions.md)
 - [The time that CI takes](ci-time.md)

@@ -2,12 +2,14 @@ package round
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"keelstone.example/treepollen/internal/machine/host"
 	"keelstone.example/treepollen/internal/machine/host/hosttest"
+	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/shared/directory"
 )
 
@@ -89,4 +91,33 @@ func TestTheRelaysOfOneSiteAreOneCrowd(t *testing.T) {
 		}
 		network.Close()
 	}
+}
+
+func TestATwentiethOfTheRelaysClosesNoRoundWhereTheOthersShareURLs(t *testing.T) {
+	const relays, liars, inSite = 400, 20, 10
+	d := hosttest.New(t, relays, 1).Amend(func(spec *directory.Spec) {
+		honest := 0
+		for i, node := range spec.Nodes {
+			if node.Role == directory.Relay && honest < relays-liars {
+				spec.Nodes[i].URL = fmt.Sprintf("https://site-%d.example", honest/inSite)
+				honest++
+			}
+		}
+	})
+	now, lied := time.Now(), 0
+	tally := NewTally(now)
+	for _, relay := range d.Relays() {
+		if d.SiteRelays(relay.Name) == nil {
+			tally.Add(d.Site(relay.Name), Report{Round: tally.round, Crowd: true, Spread: true, Until: time.Hour}, now)
+			lied++
+		}
+	}
+	if lied != liars {
+		t.Fatalf("%d relays are alone", lied)
+	}
+	var symptom error
+	if tally.Close(RulesOf(d), now) {
+		symptom = fmt.Errorf("%d of %d relays close a round", RulesOf(d).Need, relays)
+	}
+	knownbug.Expect(t, "K1091", symptom)
 }

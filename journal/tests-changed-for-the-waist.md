@@ -1,0 +1,46 @@
+# The tests that changed for the waist
+
+This is by a second reader, who wrote none of the changes. It covers the tests, liars and load generators of 3be3f6cb that had changed or gone by 7c7fc4ab, outside the packages of the store, custody and the judge.
+It went by the diff, and then compared that with the authors' lists. The checker and the existing scenarios' files are unchanged. The reader ran the short successors, and no long test. Its own additions have had no second reading.
+
+## Weaker, and restored
+
+| Test | What changed | Verdict |
+|---|---|---|
+| `TestAFloodThatOvershootsItsHalfKeepsNobodyElseOut` (relay) | It had failed if a flood left no room for another client's unread heads. Now K481's mark excused all that befalls that client. The successor asked an empty mix. | Restored as `TestAFloodsSpareHeadsLeaveRoomForOtherClientsUnreadOnes`. If a flood's heads are counted against that room it fails, and the other two pass. |
+
+## Looser, and staying so
+
+| Test | What changed | Verdict |
+|---|---|---|
+| `TestTheHeapFollowsTheLoad` (daemon) | A quiet heap of 80 MiB may grow to 112, where it was 88. | No rule covers it. The row states the collector's setting, which d07d8ef0 changed on purpose to save CPU, so it cannot be restored without that. The rows of small heaps stay. |
+| `TestAReplayedReceiptEndsNoOffer` (runner) | The last step allowed 5 s. It now allows 8 s for the next offer, and 1 s after that. | The old one was wrong: repeats were already 8 s apart, and at 3be3f6cb it fails if that step begins 2 s later. What it says of replays is unchanged. |
+| The two long tests of `mixstudy` | They run the pool in place of the grid. The pool jumps every other step, and any auditor that tells now sees every tag. | Same limits, rates and seeds. They now bound the day's average, where the grid's held in every hour. The worst hour is K1000. |
+
+## Gone with their mechanism
+
+| Test | Successor | Verdict |
+|---|---|---|
+| `TestTheExitIsEvenFromEveryRelayOfAnyGrid` (mix) | `TestAllRelaysDrawEvenlyFromTheSameCarriers`, `TestOverADayEveryRelayCarriesAsMuch` | As strict for a round's carriers and for a day. A draw from the whole pool is only held within a factor of two. |
+| `TestACarrierThatIsDownClosesNoColumn` (mix) | `TestACarrierThatIsDownLeavesItsHeadsToTheRoundsOthers` | As strict. |
+| `TestAnExitEndsNoHeadThatACarrierHasLetIn` (runner) | `TestARelayBeyondItsShareOfPagedHeadsGetsEveryReceiptAndItsForkDoesNotWait`, unchanged | There is no exit. The successor has the half about carriers. |
+| `TestResultsAreGatheredOnlyWhereMostHeadsShareAFrame` (runner) | `TestResultsAreGatheredOnlyWhileHeadsShareFrames`, `TestOneSendersFloodMakesNoLoneHeadWaitForAWave` | As strict at a home. Neither shows that a flood spares a lone result the beat at a carrier, and it no longer does. |
+| `TestOnlyItsExitOpensAnEnvelope` (mixstudy) | none | It tested the study's model of a hop that the product never had. |
+| The grades of `keeps` in `TestWelcome`, `TestLessStrainNeverGivesAWorseWelcome` and `TestFloodersKeepTheRoadBusyAndNobodyElseOut` (relay) | `TestUnreadHeadsAreTakenOnlyAsTheRoadTakesThem`, and the restored test | Every row has its old answer on acknowledging. |
+
+## As strict, or stricter
+
+| Test | What changed | Verdict |
+|---|---|---|
+| `TestSlowRelaysWorkOnAtTwiceTheirCapacity` (sim) | The network is rated at 70 hand-ins a second, for 55. One mark went, and one fell from "always" to "sometimes". | A heavier load, and less is excused. |
+| `TestALogThatAllowsTenRequestsAMinuteServesMostOfThem` (sim) | K981's mark excuses only the refusals. | Stricter. |
+| `TestAHeadThatGotRetryUnreadIsMixedInSeconds` (intake) | Shorter junk, and at least 5,000 checks of it. | Stricter, in the same 4 s. |
+| `startWithPages` (costbench) | Its wait of 15 s went. | Stricter. |
+| `TestLyingRelayCannotTakeTheEvidenceFromJavaScript` (test/clients) | Its three relays have a URL each. | Follows the new rule on sites, which 99687860 names. Same assertions. |
+| `TestWhatAPeerMaySend`, `FuzzFrames`, `TestTheLargestHonestMessagesArrive` (runner), and the forger in `chaos_test.go` (sim) | Offers for an exit go to a carrier. | Every stage that is left is covered, with as many bytes in a frame. The forger has two stages to try, for three. |
+| `FuzzStreams`, `TestAnUnsentRequestIsNotOverwritten`, `TestAReplyThatKeepsArrivingIsNotSilence` (peer) | Their fixtures use the outbox. | Same faults and bounds. |
+| `dropRelaysCopies`, `upgradedAfterFolding`, `TestMarksOfAnEarlierReleaseCountThoughTheLogHasTwoKeys` (sim), `BenchmarkRefill` (e2e), the rig's census and its liar `many-signers` | They follow the stores' new layout. | Same assertions. The first now checks that no head is left. |
+| The rig's clients (load) | A head whose proof came with `retry` counts as taken. Clients whose relays are all down are counted. | The traffic is the same, and the share of heads let go can only fall. |
+| `FuzzPage` (almanac), `TestARelayLearnsThatItsNeighbourIsBusy` (heartbeat), two tests of `source`, and the fixtures of `mix`, `runner` and `intake` | New names or signatures. | Same assertions. |
+
+The reading also found [K1090](bugs/k1090-stalled-tags-meet-more-carriers.md), [K1091](bugs/k1091-sites-lower-the-liars-borne.md) and [K1092](bugs/k1092-a-ticket-that-was-no-text.md).
