@@ -1010,3 +1010,7 @@ A hand-in at its relay takes 157ms: look_up 0%, check_wait 4%, check 0%, custody
 ## The waist, and a cold peak
 
 The questions for 105 machines: how many frames and cores do the new road, segments and custody save at full size? Do sixteen carriers of one core hold at a cold 44,000 a second? And does a cold network come back by itself after two minutes at 110,000?
+
+## The road's new code, at every load
+
+The questions for the same machines: what does it cost to draw a round's carriers from all relays, which no log can time? Do the fixes cure the cold peak's slow drain, the cut-off zone, and the tenth relay of the mature peak? Why do clients go unserved when a zone is lost?
