@@ -41,7 +41,7 @@ const Beat = time.Second / beatsPerSecond
 
 const (
 	// PoolSize bounds the relays that carry heads at one time. A larger pool spreads the work and evens out its share of liars, but takes more connections.
-	PoolSize = 100
+	PoolSize = 1 << 16
 	// RoundCarriers of them carry a round's heads. Fewer would save frames, and each take longer to verify its part.
 	RoundCarriers = 16
 )
@@ -147,7 +147,7 @@ func New(env host.Env, options Options) *Runner {
 		for stage := Carrier; stage < stages; stage++ {
 			each := advance / [roads]int{urgent: busySenders, ordinary: min(senders[stage], busySenders)}[road]
 			most := each
-			if pool := min(relays, PoolSize); stage == Carrier && road == ordinary {
+			if pool := min(relays, 100); stage == Carrier && road == ordinary {
 				// A carrier has all relays for senders, and in its round takes the whole pool's part of the busiest one's heads.
 				each, most = each*pool/relays, each*pool/min(relays, RoundCarriers)
 			}
