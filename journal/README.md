@@ -10,7 +10,6 @@ Stricter checks found those with R, and following leads or testing fixes those w
 | Id | What happens | State | Test | Journal |
 |---|---|---|---|---|
 | K1081 (rest) | A proven head that a cut-off home stored just before it crashed gets a later receipt, and stays at three auditors and no relay | open | expected to fail: `TestAHeadThatAHomeKeptAloneBeforeItCrashedReachesItsRelays` (home) | [K1081](bugs/k1081-heads-in-no-segment.md) |
-| K1000 | A log that hands out tags only while the pool of carriers has the most colluders places 23.5% of them, not 20% | open | expected to fail: `TestNoHoursPoolHasMuchMoreThanItsShareOfColluders` (mixstudy) | [K1000](bugs/k1000-the-pools-worst-hour.md) |
 | K1090 | A log that stalls many questions and answers the rest has each of its tags shown to about five carriers | open; no fix tried | expected to fail: `TestALogThatStallsOnlyItsTagsHasThemShownToNoMoreCarriers` (sim) | [K1090](bugs/k1090-stalled-tags-meet-more-carriers.md) |
 | K1091 | Where honest relays share URLs, far fewer than 5% of the relays can close rounds | open; no fix tried | expected to fail: `TestATwentiethOfTheRelaysClosesNoRoundWhereTheOthersShareURLs` (round) | [K1091](bugs/k1091-sites-lower-the-liars-borne.md) |
 | K981 | A log that allows ten requests a minute and says `Retry-After: 1` refuses about ten for each answer | open: one fix was tried | expected to fail: `TestALogThatAllowsTenRequestsAMinuteServesMostOfThem`, with too short a pause (sim) | [under load](logs-under-load.md#open) |

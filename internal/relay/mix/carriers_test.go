@@ -18,7 +18,7 @@ import (
 
 func TestARoundsHeadsShareFewCarriersAndTheNextRoundHasOthers(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		n, ever := newNetwork(t, beyondPool, 1), map[string]bool{}
+		n, ever := newNetwork(t, manyRelays, 1), map[string]bool{}
 		for range 12 {
 			heads, carriers := n.scatteredRound([]int{0, 1, 2, 3, 4, 5, 6, 7}, 12), map[string]bool{}
 			n.wantReceipts(2*time.Second, heads)
@@ -31,7 +31,7 @@ func TestARoundsHeadsShareFewCarriersAndTheNextRoundHasOthers(t *testing.T) {
 				t.Fatalf("a round had %d carriers", len(carriers))
 			}
 		}
-		if len(ever) < 2*runner.RoundCarriers || len(ever) > runner.PoolSize {
+		if len(ever) < 2*runner.RoundCarriers {
 			t.Errorf("all rounds had %d carriers", len(ever))
 		}
 	})

@@ -94,10 +94,10 @@ func (c *Core) Hear(news round.News, report round.Report, sent, now time.Time) {
 	if c.gathererBegan = now.Add(-news.Clock); news.Round == c.round {
 		return
 	}
-	c.round, c.lot = news.Round, round.Lot{Turn: news.Turn}
+	c.round, c.lot = news.Round, 0
 	// A cutoff that is yet to come would free heads that no crowd has followed.
 	if cutoff := sent.Add(news.Cutoff); news.Frees && cutoff.After(c.roundCutoff) && !cutoff.After(now) {
-		c.roundCutoff, c.lot.Round, c.lotHeard = cutoff, news.Round, now
+		c.roundCutoff, c.lot, c.lotHeard = cutoff, round.Lot(news.Round), now
 		c.free(cutoff)
 	}
 }
@@ -115,7 +115,7 @@ func (c *Core) Lot(now time.Time) round.Lot {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if now.Sub(c.lotHeard) > c.rules.Step+lotLife {
-		return round.Lot{Turn: c.lot.Turn}
+		return 0
 	}
 	return c.lot
 }

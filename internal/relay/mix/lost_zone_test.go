@@ -25,7 +25,7 @@ func (n *network) scatteredRound(relays []int, headsEach int) (heads []head.Head
 
 func TestHeadsSoonPassAThirdOfAllNodesThatFallsSilent(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		n := newNetwork(t, beyondPool, 9, func(c *hosttest.Cluster) { c.Net.Delay = 30 * time.Millisecond })
+		n := newNetwork(t, manyRelays, 9, func(c *hosttest.Cluster) { c.Net.Delay = 30 * time.Millisecond })
 		lost, senders, left := map[string]bool{}, []int(nil), []string(nil)
 		for i, node := range n.Directory().Auditors() {
 			if lost[node.Name] = i%3 == 2; !lost[node.Name] {

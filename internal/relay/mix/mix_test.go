@@ -18,11 +18,11 @@ import (
 	"keelstone.example/treepollen/internal/shared/receipt"
 )
 
-// beyondPool is a network with more relays than the pool.
-const beyondPool = 129
+// manyRelays is a network with far more relays than a round has carriers.
+const manyRelays = 129
 
 func TestTheFiftiethClientReleasesAndTheReceiptComesBack(t *testing.T) {
-	for _, relays := range []int{3, 4, beyondPool} {
+	for _, relays := range []int{3, 4, manyRelays} {
 		bubble.Test(t, func(t *testing.T) {
 			n := newNetwork(t, relays, 2)
 			heads := n.handIn(0, 20)
@@ -81,7 +81,7 @@ func TestLiarsOnTheRoadOnlyCostTime(t *testing.T) {
 
 func TestASlowLogShowsAHeadToNoSecondCarrier(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		n := newNetwork(t, beyondPool, 1)
+		n := newNetwork(t, manyRelays, 1)
 		n.locked(func() { n.judging = 5 * time.Second })
 		heads := n.handIn(0, 50)
 		n.crowdAt(0)
@@ -104,7 +104,7 @@ func TestARelayCutOffFromAllOthersFindsItsWayAndRecovers(t *testing.T) {
 	for name, friend := range map[string]string{"an auditor": "auditor-0", "one relay": relayName(77)} {
 		t.Run(name, func(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {
-				n := newNetwork(t, beyondPool, 1)
+				n := newNetwork(t, manyRelays, 1)
 				n.Net.Partition(func(from, to string) bool {
 					return from == relayName(0) && to != friend || to == relayName(0) && from != friend
 				})

@@ -10,48 +10,41 @@ import (
 )
 
 const (
-	// After so many offers a head may go to any relay of the pool, and then to any at all.
-	offersInRound, offersInPool = 3, 12
+	// After so many offers a head may go to any relay.
+	offersInRound = 3
 	// triesToDraw bounds the search for a carrier that is up.
 	triesToDraw = 8
 )
 
-// Roads draws the carrier of each head. The pool is a stretch of the ring that moves slowly, so its connections stay open.
-// A round's carriers are a few of the pool, and the same at all relays, so heads share frames.
+// Roads draws the carrier of each head. A round's carriers are a short stretch of the ring, and the same at all relays,
+// so heads share frames. It may lie anywhere, so a log cannot wait for a time when many of them collude.
 //
 // Every relay draws from the same carriers, for each head apart. So an auditor learns nothing from
 // a head's carrier, even with marked heads of its own.
 type Roads struct {
-	mu             sync.Mutex
-	rand           *rand.Rand
-	relays         []string
-	pool, carriers int
+	mu       sync.Mutex
+	rand     *rand.Rand
+	relays   []string
+	carriers int
 }
 
-// NewRoads takes the relays in ring order, and the most that a pool and a round have.
+// NewRoads takes the relays in ring order, and the most carriers that a round has.
 // Outside tests, seed must be secret and random.
-func NewRoads(relays []string, pool, carriers int, seed [32]byte) *Roads {
+func NewRoads(relays []string, carriers int, seed [32]byte) *Roads {
 	return &Roads{
 		rand:   rand.New(rand.NewChaCha8(seed)), //nolint:gosec // ChaCha8 is a cryptographic generator.
-		relays: relays, pool: min(pool, len(relays)), carriers: min(carriers, pool, len(relays)),
+		relays: relays, carriers: min(carriers, len(relays)),
 	}
 }
 
 // Carrier draws a relay that is up, which may be this one. It may find none.
-//
-// A head that is drawn again has missed its round's frames, and may take any of the pool. It leaves the pool only if
-// that is down, and not for want of credit: a full road would open a connection between every two relays.
+// A head that is drawn again has missed its round's frames, and may take any relay.
 func (r *Roads) Carrier(lot round.Lot, try runner.Try, up func(string) bool) string {
-	poolStart := partOf(len(r.relays), uint64(lot.Turn)<<48)
 	widening := []func() int{
-		func() int { return poolStart + (partOf(r.pool, lot.Round)+r.draw(r.carriers))%r.pool },
-		func() int { return poolStart + r.draw(r.pool) },
+		func() int { return partOf(len(r.relays), uint64(lot)) + r.draw(r.carriers) },
 		func() int { return r.draw(len(r.relays)) },
 	}
-	switch {
-	case try.Offers >= offersInPool:
-		widening = widening[2:]
-	case try.Offers >= offersInRound, try.Draws > 0, lot.Round == 0:
+	if try.Offers >= offersInRound || try.Draws > 0 || lot == 0 {
 		widening = widening[1:]
 	}
 	for _, place := range widening {

@@ -22,7 +22,7 @@ func carriersOf(relays int, seed byte, lot round.Lot, try runner.Try, up func(st
 	for i := range relays {
 		names = append(names, relayName(i))
 	}
-	roads, carriers := NewRoads(names, runner.PoolSize, runner.RoundCarriers, [32]byte{seed}), map[string]int{}
+	roads, carriers := NewRoads(names, runner.RoundCarriers, [32]byte{seed}), map[string]int{}
 	for range draws {
 		carriers[roads.Carrier(lot, try, up)]++
 	}
@@ -40,10 +40,10 @@ func wantEven(t *testing.T, carriers map[string]int, count int) {
 func TestAllRelaysDrawEvenlyFromTheSameCarriers(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	for _, relays := range []int{3, 5, 16, 17, 100, 101, 400} {
-		lot := round.Lot{Turn: uint16(random.Uint32()), Round: random.Uint64()}
+		lot := round.Lot(random.Uint64())
 		for try, count := range map[runner.Try]int{
 			{}: min(relays, runner.RoundCarriers), {Offers: 2}: min(relays, runner.RoundCarriers),
-			{Draws: 1}: min(relays, runner.PoolSize), {Draws: 100}: min(relays, runner.PoolSize), {Offers: offersInPool}: relays,
+			{Draws: 1}: relays, {Draws: 100}: relays, {Offers: offersInRound}: relays,
 		} {
 			one, other := carriersOf(relays, 1, lot, try, allUp), carriersOf(relays, 2, lot, try, allUp)
 			if wantEven(t, one, count); !maps.EqualFunc(one, other, func(int, int) bool { return true }) {
@@ -53,15 +53,16 @@ func TestAllRelaysDrawEvenlyFromTheSameCarriers(t *testing.T) {
 	}
 }
 
-func TestOverADayEveryRelayCarriesAsMuch(t *testing.T) {
+// Only the round's name picks its carriers, so no time has more colluders among them than another.
+func TestOverManyRoundsEveryRelayCarriesAsMuch(t *testing.T) {
 	const relays, each = 400, 1000
 	var names []string
 	for i := range relays {
 		names = append(names, relayName(i))
 	}
-	roads, random, carriers := NewRoads(names, runner.PoolSize, runner.RoundCarriers, [32]byte{}), rand.New(rand.NewPCG(1, 1)), map[string]int{}
+	roads, random, carriers := NewRoads(names, runner.RoundCarriers, [32]byte{}), rand.New(rand.NewPCG(1, 1)), map[string]int{}
 	for range relays * each {
-		carriers[roads.Carrier(round.Lot{Turn: uint16(random.Uint32()), Round: random.Uint64()}, runner.Try{}, allUp)]++
+		carriers[roads.Carrier(round.Lot(random.Uint64()), runner.Try{}, allUp)]++
 	}
 	for _, name := range names {
 		if math.Abs(float64(carriers[name]-each)) > each/5 {
@@ -73,8 +74,8 @@ func TestOverADayEveryRelayCarriesAsMuch(t *testing.T) {
 func TestARoundsCarriersServeOnlyWhileItsHeadsLeave(t *testing.T) {
 	now := time.Unix(1e9, 0)
 	core := NewCore(now)
-	core.Hear(round.News{Round: 7, Frees: true, Turn: 9}, round.Report{}, now, now)
-	if fresh, stale := core.Lot(now), core.Lot(now.Add(2*lotLife)); fresh != (round.Lot{Turn: 9, Round: 7}) || stale != (round.Lot{Turn: 9}) {
+	core.Hear(round.News{Round: 7, Frees: true}, round.Report{}, now, now)
+	if fresh, stale := core.Lot(now), core.Lot(now.Add(2*lotLife)); fresh != 7 || stale != 0 {
 		t.Errorf("the lot is %+v, and later %+v", fresh, stale)
 	}
 }
@@ -113,7 +114,7 @@ func allUp(string) bool { return true }
 
 // A stand-in from outside the round's carriers would carry only the heads of relays that miss one.
 func TestACarrierThatIsDownLeavesItsHeadsToTheRoundsOthers(t *testing.T) {
-	lot := round.Lot{Round: 1}
+	lot := round.Lot(1)
 	carriers := carriersOf(400, 1, lot, runner.Try{}, func(name string) bool { return name != relayName(1) })
 	if wantEven(t, carriers, runner.RoundCarriers-1); carriers[relayName(1)] > 0 {
 		t.Errorf("the carriers are %v", carriers)

@@ -92,5 +92,5 @@ func (m *Mix) follow(d *directory.Directory) {
 	}
 	var seed [32]byte
 	_, _ = rand.Read(seed[:]) // It never fails.
-	m.roads.Store(NewRoads(names, runner.PoolSize, runner.RoundCarriers, seed))
+	m.roads.Store(NewRoads(names, runner.RoundCarriers, seed))
 }

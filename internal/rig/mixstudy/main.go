@@ -6,7 +6,6 @@
 //
 //	go run ./internal/rig/mixstudy -attacks watch,sweep,flood
 //	go run ./internal/rig/mixstudy -crowds local -roads ring -tellers 80   # the first design
-//	go run ./internal/rig/mixstudy -timed                                  # the log's best hours
 package main
 
 import (
@@ -33,11 +32,9 @@ func main() {
 	var o options
 	flag.StringVar(&o.rates, "rates", "11000,460,140", "hand-ins a second")
 	flag.StringVar(&o.crowds, "crowds", "rounds", "some of rounds, local")
-	flag.StringVar(&o.road, "roads", "pool", "some of pool, ring, fixed")
+	flag.StringVar(&o.road, "roads", "round", "some of round, ring, fixed")
 	flag.StringVar(&o.attack, "attacks", "watch", "some of watch, sweep, flood")
-	flag.IntVar(&o.pool, "pool", runner.PoolSize, "relays that carry heads at one time")
 	flag.IntVar(&o.carriers, "carriers", runner.RoundCarriers, "those of them that carry a round's heads")
-	flag.BoolVar(&o.timed, "timed", false, "the log hands out tags only while the pool has the most colluders")
 	flag.IntVar(&o.need, "need", 0, "relays whose crowds make a round (default: as the product)")
 	flag.IntVar(&o.tellers, "tellers", 1, "auditors, of 80, that tell the log what they see")
 	flag.DurationVar(&o.stall, "stall", 3*time.Second, "how long the log keeps an auditor waiting over a tag")
@@ -58,7 +55,7 @@ func main() {
 }
 
 func (o options) study() error {
-	if o.colluders < 0 || o.relays < o.colluders+3 || o.worlds < 1 || min(o.pool, o.carriers) < 1 || o.need < 0 || o.tags < 100 || o.forks < 100 {
+	if o.colluders < 0 || o.relays < o.colluders+3 || o.worlds < 1 || o.carriers < 1 || o.need < 0 || o.tags < 100 || o.forks < 100 {
 		return errors.New("need at least 3 honest relays, 1 world, 1 carrier, 100 tags and 100 forks")
 	}
 	settings, err := o.settings()
@@ -92,7 +89,7 @@ func (o options) build() (worlds []*world, err error) {
 // settings returns every combination of the listed values.
 func (o options) settings() (settings []setting, err error) {
 	crowds, crowdsErr := someOf(o.crowds, "rounds", "local")
-	roads, roadsErr := someOf(o.road, "pool", "ring", "fixed")
+	roads, roadsErr := someOf(o.road, "round", "ring", "fixed")
 	attacks, attacksErr := someOf(o.attack, "watch", "sweep", "flood")
 	if err := errors.Join(crowdsErr, roadsErr, attacksErr); err != nil {
 		return nil, err

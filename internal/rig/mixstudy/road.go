@@ -58,14 +58,13 @@ func anyRelay(string) bool { return true }
 
 // draw returns the relays on one road of a head, after so many earlier offers.
 //
-//   - pool is the product's. Its carrier is also its exit.
+//   - round is the product's. Its carrier is also its exit.
 //   - ring is the first design's: one of 16 carriers, which draws two exits for each step. A
 //     head that is offered again, or was released by a pooled crowd, has its own relay for a carrier.
 //   - fixed is the ring without its second hop.
 func (r *run) draw(relay, offers int, pooled bool) (carrier, exit int) {
 	if !r.onRing() {
 		lot := r.cores[relay].Lot(epoch.Add(r.now()))
-		lot.Turn = r.turn
 		carrier = r.number[r.roads[relay].Carrier(lot, runner.Try{Offers: offers}, anyRelay)]
 		return carrier, carrier
 	}

@@ -12,8 +12,6 @@ import (
 
 const (
 	stepsPerSecond = round.StepsPerTick
-	// The pool jumps this often, so that a short run meets the pools of a whole day.
-	stepsPerTurn = 2
 	// latency is one way between any two nodes.
 	latency = 40 * time.Millisecond
 	// headsPerHandIn is how many of a client's heads go up, on average.
@@ -26,8 +24,7 @@ type setting struct {
 	crowds          string
 	road            string
 	attack          string
-	pool, carriers  int
-	timed           bool          // tags come only while the pool has the most colluders
+	carriers        int
 	tellers         int           // auditors, of 80, that tell the log what they see
 	stall           time.Duration // how long the log keeps an auditor waiting over a tag
 	feed            time.Duration // from the first auditor to all
@@ -73,8 +70,6 @@ type run struct {
 	heads []*pending
 	rule  crowdRule
 	step  int
-	// turn is where the pool begins.
-	turn uint16
 
 	arrival []time.Duration // of each relay's next client
 	// clients counts those whose heads each relay holds, and leaving those that go in this step.
@@ -92,14 +87,14 @@ func newRun(w *world, s setting, seed uint64) *run {
 	n := len(w.names)
 	r := &run{
 		world: w, setting: s, rand: rand.New(rand.NewPCG(seed, 2)),
-		clients: make([]int, n), leaving: make([]int, n), answers: map[int][]answer{}, attacker: newAttacker(n), turn: w.worstTurn(s.pool),
+		clients: make([]int, n), leaving: make([]int, n), answers: map[int][]answer{}, attacker: newAttacker(n),
 	}
 	for relay := range n {
 		var roadSeed [32]byte
 		binary.BigEndian.PutUint64(roadSeed[:], r.rand.Uint64())
 		r.cores = append(r.cores, mix.NewCore(epoch))
 		r.heads = append(r.heads, newPending())
-		r.roads = append(r.roads, mix.NewRoads(w.names, s.pool, s.carriers, roadSeed))
+		r.roads = append(r.roads, mix.NewRoads(w.names, s.carriers, roadSeed))
 		r.arrival = append(r.arrival, r.gap(relay))
 	}
 	if r.rule = newRounds(r); s.crowds == "local" {
@@ -117,9 +112,7 @@ func (r *run) play() {
 	tracing := int(max(30, 300_000/r.rate) * stepsPerSecond)
 	handIns := float64(tracing) / stepsPerSecond * r.rate
 	for r.step < warmUp+tracing || r.open > 0 && r.step < warmUp+tracing+3600*stepsPerSecond {
-		if r.step++; !r.timed && r.step%stepsPerTurn == 0 {
-			r.turn = uint16(r.rand.Uint32()) //nolint:gosec // Any 16 bits do.
-		}
+		r.step++
 		r.tagChance, r.forkWeight = 0, 0
 		if r.step > warmUp && r.step <= warmUp+tracing {
 			r.tagChance, r.forkWeight = float64(r.tags)/handIns, float64(r.forks)/handIns/float64(len(r.cores))

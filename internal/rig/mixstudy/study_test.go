@@ -7,10 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"keelstone.example/treepollen/internal/machine/knownbug"
-	"keelstone.example/treepollen/internal/relay/mix"
 	"keelstone.example/treepollen/internal/shared/flow/runner"
-	"keelstone.example/treepollen/internal/shared/round"
 )
 
 func TestTheProductHidesFromAnAttackerThatBeatsLocalCrowds(t *testing.T) {
@@ -18,7 +15,7 @@ func TestTheProductHidesFromAnAttackerThatBeatsLocalCrowds(t *testing.T) {
 		t.Skip("set TREEPOLLEN_LONG=1 to run 400 relays")
 	}
 	s := setting{
-		rate: 2000, crowds: "rounds", road: "pool", attack: "flood", pool: runner.PoolSize, carriers: runner.RoundCarriers, tellers: auditors,
+		rate: 2000, crowds: "rounds", road: "round", attack: "flood", carriers: runner.RoundCarriers, tellers: auditors,
 		stall: 3 * time.Second, feed: time.Second, interims: true, waves: true, drop: true, tags: 6000, forks: 500,
 	}
 	worlds, err := options{setting: s, relays: 400, colluders: 20, worlds: 1}.build()
@@ -44,7 +41,7 @@ func TestAtHourlyTrafficTheProductMeetsItsGoalAndHidesMoreThanFixedCarriers(t *t
 		t.Skip("set TREEPOLLEN_LONG=1 to run 400 relays")
 	}
 	s := setting{
-		rate: 11_000, crowds: "rounds", road: "pool", attack: "flood", pool: runner.PoolSize, carriers: runner.RoundCarriers, tellers: auditors,
+		rate: 11_000, crowds: "rounds", road: "round", attack: "flood", carriers: runner.RoundCarriers, tellers: auditors,
 		feed: 1500 * time.Millisecond, interims: true, waves: true, drop: true, tags: 6000, forks: 1000, inherited: true,
 	}
 	worlds, err := options{setting: s, relays: 400, colluders: 20, worlds: 1}.build()
@@ -76,23 +73,4 @@ func TestAtHourlyTrafficTheProductMeetsItsGoalAndHidesMoreThanFixedCarriers(t *t
 	if weak := measure(s, worlds); weak.linked < 0.45 {
 		t.Errorf("with fixed carriers the guesser places only %.0f%% of tags", 100*weak.linked)
 	}
-}
-
-func TestNoHoursPoolHasMuchMoreThanItsShareOfColluders(t *testing.T) {
-	const draws = 10_000
-	w, err := newWorld(400, 20, 0)
-	if err != nil {
-		t.Fatal(err)
-	}
-	roads, lot, colluding := mix.NewRoads(w.names, runner.PoolSize, runner.RoundCarriers, [32]byte{}), round.Lot{Turn: w.worstTurn(runner.PoolSize)}, 0
-	for range draws {
-		if w.colludes[w.number[roads.Carrier(lot, runner.Try{}, anyRelay)]] {
-			colluding++
-		}
-	}
-	var symptom error
-	if colluding > draws*6/100 {
-		symptom = fmt.Errorf("colluders carry %d of %d heads", colluding, draws)
-	}
-	knownbug.Expect(t, "K1000", symptom)
 }

@@ -54,23 +54,6 @@ func (w *world) after(relay, places int) int { return (relay + places) % len(w.n
 // distance is how many places to lies after from.
 func (w *world) distance(from, to int) int { return (to - from + len(w.names)) % len(w.names) }
 
-// worstTurn is where a pool of that size has the most colluders.
-func (w *world) worstTurn(pool int) (turn uint16) {
-	most := -1
-	for start := range w.names {
-		colluders := 0
-		for i := range pool {
-			if w.colludes[w.after(start, i)] {
-				colluders++
-			}
-		}
-		if colluders > most {
-			most, turn = colluders, uint16(start<<16/len(w.names)+1) //nolint:gosec // It is a part of 1<<16.
-		}
-	}
-	return turn
-}
-
 // busiestShare is what guessing the busiest relay places, of the tags at honest relays.
 func (w *world) busiestShare() float64 {
 	honest, most := 0.0, 0.0

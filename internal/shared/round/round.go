@@ -97,14 +97,8 @@ type News struct {
 	Cutoff time.Duration `cbor:",omitzero"`
 	// Clock is the time since the gatherer began. Delay can only make a relay read it too early.
 	Clock time.Duration `cbor:",omitzero"`
-	// Turn is the round's, as in a Lot.
-	Turn uint16 `cbor:",omitzero"`
 }
 
-// Lot tells all relays the same carriers. It comes from the gatherer, so a relay with a wrong clock does not stand out.
-type Lot struct {
-	// Turn is how far along the ring the pool of carriers begins. It goes round once in 18 hours.
-	Turn uint16
-	// Round picks some of the pool, or all if it is zero. Nobody knows it before the round's heads have come.
-	Round uint64
-}
+// Lot is a round's name, which tells all relays the same carriers. Nobody knows it before the round's heads have come.
+// Zero stands for no round, and any carrier.
+type Lot uint64

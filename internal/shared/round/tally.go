@@ -14,10 +14,8 @@ const oldestCrowd = 365 * 24 * time.Hour
 
 // Tally is the gatherer's count. It has no clock, no I/O and no lock.
 type Tally struct {
-	began time.Time
-	// round got its name at named.
+	began  time.Time
 	round  uint64
-	named  time.Time
 	crowds map[string]claim
 	need   int
 	cutoff time.Time
@@ -33,7 +31,7 @@ type claim struct {
 
 // NewTally returns a Tally that has closed no round.
 func NewTally(now time.Time) *Tally {
-	return &Tally{began: now, round: rand.Uint64(), named: now, crowds: map[string]claim{}}
+	return &Tally{began: now, round: rand.Uint64(), crowds: map[string]claim{}}
 }
 
 // Add counts the report of one of a site's relays. Replays and late reports do no harm.
@@ -74,7 +72,7 @@ func (t *Tally) Close(rules Rules, now time.Time) bool {
 	} else if !lapsed(t.held) || !cutoff.After(t.cutoff) {
 		return false
 	}
-	t.round, t.named, t.cutoff = rand.Uint64(), now, cutoff
+	t.round, t.cutoff = rand.Uint64(), cutoff
 	clear(t.crowds)
 	return true
 }
@@ -100,7 +98,7 @@ func (t *Tally) lastHeldBy(need int, spreadOnly bool, now time.Time) time.Time {
 
 // News is the answer to a report that arrives now.
 func (t *Tally) News(now time.Time) News {
-	news := News{Round: t.round, Clock: now.Sub(t.began), Turn: uint16(t.named.Unix())} //nolint:gosec // It is meant to wrap.
+	news := News{Round: t.round, Clock: now.Sub(t.began)}
 	if !t.cutoff.IsZero() {
 		news.Frees, news.Cutoff = true, t.cutoff.Sub(now)
 	}

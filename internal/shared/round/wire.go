@@ -78,7 +78,7 @@ func (q Question) message() []byte {
 
 func (a Answer) message(q Question) []byte {
 	n := a.News
-	return append([]byte("treepollen round 2\n"), peer.Encode([]any{n.Round, n.Frees, n.Cutoff, n.Clock, n.Turn, q.message()})...)
+	return append([]byte("treepollen round 2\n"), peer.Encode([]any{n.Round, n.Frees, n.Cutoff, n.Clock, q.message()})...)
 }
 
 func signedBy(d *directory.Directory, name string, role directory.Role, message, signature []byte) bool {

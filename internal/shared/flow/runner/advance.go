@@ -13,6 +13,8 @@ const (
 	mostAdvance = 1024
 	// In a large network few of a hop's senders are busy, so no more than this many divide its advance.
 	busySenders = 32
+	// All relays together start with as much advance at a carrier as this many would, so their backlogs cannot bury it.
+	advancedSenders = 100
 )
 
 func measureAdvance(env host.Env) int {

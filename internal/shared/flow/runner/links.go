@@ -194,7 +194,7 @@ func (r *Runner) IsSteady(name string) bool {
 	return r.IsOpen(name) && time.Since(r.links[flow.Up][name].grantedSince) >= 2*redialPause
 }
 
-// CloseIdle ends the streams that no head has long drawn, such as those to relays that have left the pool.
+// CloseIdle ends the streams that no head has long drawn.
 func (r *Runner) CloseIdle() {
 	r.mu.Lock()
 	defer r.mu.Unlock()

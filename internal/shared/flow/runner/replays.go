@@ -52,19 +52,15 @@ func (r *Runner) setAside(ctx context.Context, s suspect) bool {
 		return false
 	}
 	relays := len(r.env.Directory.Get().Relays())
-	links := relays
-	if s.stage == Carrier {
-		links = min(relays, PoolSize)
-	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	share := r.pagedShares[s.job.From()]
 	if share == nil {
-		burst := pagedSeconds * pagedRate * min(relays, PoolSize) / min(relays, RoundCarriers)
+		burst := pagedSeconds * pagedRate * relays / min(relays, RoundCarriers)
 		share = &pagedShare{left: rate.NewLimiter(pagedRate, max(burst, leastPaged*relays))}
 		r.pagedShares[s.job.From()] = share
 	}
-	if share.left.AllowN(time.Now(), links) {
+	if share.left.AllowN(time.Now(), relays) {
 		return false
 	}
 	if len(share.beyond) == 0 {

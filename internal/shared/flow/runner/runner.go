@@ -39,12 +39,8 @@ const (
 // Beat is a third of the mix's usual step, so a head passes its two relays within one step.
 const Beat = time.Second / beatsPerSecond
 
-const (
-	// PoolSize bounds the relays that carry heads at one time. A larger pool spreads the work and evens out its share of liars, but takes more connections.
-	PoolSize = 100
-	// RoundCarriers of them carry a round's heads. Fewer would save frames, and each take longer to verify its part.
-	RoundCarriers = 16
-)
+// RoundCarriers relays carry a round's heads. Fewer would save frames, and each take longer to verify its part.
+const RoundCarriers = 16
 
 // Try says how often a head has been tried before.
 type Try struct {
@@ -147,9 +143,9 @@ func New(env host.Env, options Options) *Runner {
 		for stage := Carrier; stage < stages; stage++ {
 			each := advance / [roads]int{urgent: busySenders, ordinary: min(senders[stage], busySenders)}[road]
 			most := each
-			if pool := min(relays, PoolSize); stage == Carrier && road == ordinary {
-				// A carrier has all relays for senders, and in its round takes the whole pool's part of the busiest one's heads.
-				each, most = each*pool/relays, each*pool/min(relays, RoundCarriers)
+			if senders := min(relays, advancedSenders); stage == Carrier && road == ordinary {
+				// A carrier has all relays for senders, and in its round takes a large part of the busiest one's heads.
+				each, most = each*senders/relays, each*senders/min(relays, RoundCarriers)
 			}
 			r.hops[road][stage] = r.newHop(road, stage, half/2/senders[stage], each, most)
 		}

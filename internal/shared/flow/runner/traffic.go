@@ -3,7 +3,7 @@ package runner
 import "time"
 
 // Traffic is steady once frames of several heads have come for steadyAfter, with no gap of longestGap.
-// That outlasts the rounds in which a relay of the pool is not a carrier.
+// That mostly outlasts the rounds in which a relay is not a carrier.
 const steadyAfter, longestGap = 3 * time.Second, 30 * time.Second
 
 // traffic says whether results are worth gathering. Longer trips make a relay slower to repeat a head that a liar has dropped.
