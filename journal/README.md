@@ -10,7 +10,7 @@ Stricter checks found those with R, and following leads or testing fixes those w
 | Id | What happens | State | Test | Journal |
 |---|---|---|---|---|
 | K1081 (rest) | A proven head that a cut-off home stored just before it crashed gets a later receipt, and stays at three auditors and no relay | open | expected to fail: `TestAHeadThatAHomeKeptAloneBeforeItCrashedReachesItsRelays` (home) | [K1081](bugs/k1081-heads-in-no-segment.md) |
-| K1090 | A log that stalls many questions and answers the rest has each of its tags shown to about five carriers | open; no fix tried | expected to fail: `TestALogThatStallsOnlyItsTagsHasThemShownToNoMoreCarriers` (sim) | [K1090](bugs/k1090-stalled-tags-meet-more-carriers.md) |
+| K1041 | Under overload, an honest log's slow answers send its heads to every auditor as unresolved, which slows them further | open: a fix leaked tags (K1090), and was taken out | expected to fail: `TestALogThatIsSometimesSlowGetsFewHeadsPublishedAndHidesNoFork` (sim) | [a slow log](a-slow-log-got-more-work.md) |
 | K1091 | Where honest relays share URLs, far fewer than 5% of the relays can close rounds | open; no fix tried | expected to fail: `TestATwentiethOfTheRelaysClosesNoRoundWhereTheOthersShareURLs` (round) | [K1091](bugs/k1091-sites-lower-the-liars-borne.md) |
 | K981 | A log that allows ten requests a minute and says `Retry-After: 1` refuses about ten for each answer | open: one fix was tried | expected to fail: `TestALogThatAllowsTenRequestsAMinuteServesMostOfThem`, with too short a pause (sim) | [under load](logs-under-load.md#open) |
 | K951 | A site that cannot call out, and has an auditor but no crowd, keeps its forks until it can | open; no fix tried | expected to fail: `TestAForkGetsOutOfASiteThatHasAnAuditor` (sim) | [K951](bugs/k951-a-site-with-an-auditor.md) |
@@ -145,6 +145,8 @@ The [threat model](../docs/threat-model.md#what-no-design-avoids) argues that no
 | K1082 | Homes gave relays no proven head from before an upgrade | fixed | `TestHomesGiveRelaysTheHeadsOfAnEarlierRelease` (home) | [K1081](bugs/k1081-heads-in-no-segment.md) |
 | K1081 | A proven head that a cut-off home had stored reached no relay after its later receipt | fixed unless the home crashes | `TestAHeadThatACutOffHomeKeptFirstReachesItsRelays` (home) | [K1081](bugs/k1081-heads-in-no-segment.md) |
 | K1080 | A home that lost its last source during a refill had headers without their heads, so all homes got ready without heads that relays had | fixed | `TestAHomeThatLosesItsLastSourceHalfwayGetsTheRestFromRelays`, `TestAHeaderThatIsPushedToANewDiskHidesNoSegment` (home) | [K1080](bugs/k1080-headers-before-their-heads.md) |
+| K1000 | A log could wait for the hour in which the pool of carriers had the most colluders (in no release) | fixed: there is no pool | `TestOverManyRoundsEveryRelayCarriesAsMuch` (mix) | [K1000](bugs/k1000-the-pools-worst-hour.md) |
+| K1090 | A log that stalled many questions had each of its tags shown to about five carriers (in no release) | fixed | `TestALogThatStallsOnlyItsTagsHasThemShownToNoMoreCarriers` (sim) | [K1090](bugs/k1090-stalled-tags-meet-more-carriers.md) |
 | K1092 | One ticket that was no text failed all collects that waited for a relay of its site | fixed | `TestATicketThatIsNoTextSpoilsNoOtherClientsCollect` (sim) | [K1092](bugs/k1092-a-ticket-that-was-no-text.md) |
 | K982 | The almanac's index had no share of a relay's memory, so a mature relay whose connections were full spent half its core on the collector | fixed: that relay's live heap is a quarter smaller | `TestAPageTakesNoMoreMemoryThanItIsCountedFor` (library), `TestAKeptConnectionFitsItsShareOfMemory` (intake) | [K982](bugs/k982-almanac-has-no-share-of-memory.md) |
 | K980 | Pages said of a relay's URL what they could not know | fixed | `TestWithoutACrowdAShutRelayDoesNotSayThatItTakesHeads`, `TestARelayWithoutAuditorsDoesNotBlameItsURL`, `TestAnAuditorDoesNotFileAShutRelayAmongTheWell` (sim) | [K980](bugs/k980-pages-that-could-not-know.md) |

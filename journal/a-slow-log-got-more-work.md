@@ -16,7 +16,7 @@ By the time spent on signatures, about 1,100 heads a second went to everyone. Th
 
 | Option | |
 |---|---|
-| **While a log keeps up, only its oldest few heads go early, and the rest wait up to a minute** (f66f1d96) | Chosen. [The rule](../docs/judging.md#waiting-for-the-log). For any other log the waits are as before. |
+| **While a log keeps up, only its oldest few heads go early, and the rest wait up to a minute** (f66f1d96) | Built, and taken out again: it let a log have its tags shown to more carriers ([K1090](bugs/k1090-stalled-tags-meet-more-carriers.md)). The loop is still open, as K1041. |
 | Let the heads within the existing rate go early | Not built. That rate is four a second for each home, so 320 for a log, with a burst of 20,000. A few busy logs would publish as much as before. |
 | A longer wait for every log that answers | Not built. A line has 4,096 places, so a log that cannot keep up would hold up the others at 70 heads a second. |
 | A longer wait, and still the newest first | Not built. Under lasting load the oldest never get a turn, and a full line gives up nearly as many as the bulks allow. |
@@ -49,6 +49,6 @@ A benchmark on a busy machine could not show it: 19, 27 and 25 µs a dismissal b
 
 ## What stands in the way
 
-- A log that is silent for 5 s, or is over 40 s behind, still has its heads published in bulk, at up to 6,400 a second. So does one whose rate limit leaves no turn.
-- A relay offers a head again after 10 s. The repeat shares its question, but takes a place in the line.
-- The figures above are simulated. They do not show how much of the fall in receipts this loop caused.
+A relay offers a head again 10 s after its interim result, by another carrier. So a home must answer within that time, and its only answer without the log is "unresolved".
+The longer wait needs a home that renews its interim result. A longer wait at the relay would not do: most heads get an interim result, and a liar that drops their receipts would delay a twentieth of all tickets.
+The figures above are simulated. They do not show how much of the fall in receipts this loop caused.

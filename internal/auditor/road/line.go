@@ -22,9 +22,6 @@ const (
 	silentTime = ticks(2 * time.Second / tick)
 	// turnTime is how long it waits for one that answers others. With bulkPause it stays under the time after which a relay offers the head again.
 	turnTime = ticks(5 * time.Second / tick)
-	// A log keeps up if it would answer its whole line in drainTime. Its heads then wait up to longTime,
-	// which leaves a minute of the promised two for the bulks.
-	drainTime, longTime = ticks(40 * time.Second / tick), ticks(time.Minute / tick)
 	// bulkPause makes few and large blocks and deposits of a flood of unresolved heads.
 	bulkPause = 2 * time.Second
 
@@ -37,9 +34,6 @@ const (
 	maxLate = 256
 	// Unresolved heads go at once within a burst of promptBurst, and promptRate for each bulkPause.
 	promptBurst, promptRate = 256, 8
-	// Of a log that keeps up, earlyBurst heads may go before longTime, and one more in each turnTime.
-	// They are the oldest, so the log gains little by stalling the question about a fork.
-	earlyBurst = 16
 )
 
 // inquiry is one head that waits for its log, with all its offers.
@@ -70,10 +64,6 @@ type line struct {
 	asking       int
 	// heard is when the log last answered a question, or was asked after a time with none open.
 	heard ticks
-	// answers fades within turnTime, so it is about how many questions the log answers in that time.
-	answers float64
-	// earlyDebt grows by turnTime for each head that goes early, and falls with each tick.
-	earlyDebt ticks
 	// served is the largest size that any auditor has polled. A larger head waits spared ticks less: some poll would have shown it by then.
 	served int64
 	spared ticks
@@ -111,27 +101,18 @@ func (l *line) advance(i *inquiry, to step) {
 	}
 }
 
-func (l *line) keepsUp(now ticks) bool {
-	return now-l.heard < turnTime && l.answers*float64(drainTime/turnTime) >= float64(len(l.bySubject))
-}
-
 // nextToAsk takes the newest head, or returns nil. At a log that cannot keep up, the oldest would be given up before its answer came.
-// At one that can, a head is passed over for turnTime at most.
 func (l *line) nextToAsk(now ticks) *inquiry {
-	at := len(l.unasked) - 1
-	if at < 0 || l.asking == maxAsking {
+	last := len(l.unasked) - 1
+	if last < 0 || l.asking == maxAsking {
 		return nil
 	}
 	if l.asking == 0 {
 		l.heard = now
 	}
 	l.asking++
-	oldest := slices.IndexFunc(l.unasked, func(i *inquiry) bool { return !i.hasLeft() })
-	if oldest >= 0 && now-l.unasked[oldest].came >= turnTime && l.keepsUp(now) {
-		at = oldest
-	}
-	i := l.unasked[at]
-	l.unasked = slices.Delete(l.unasked, at, at+1)
+	i := l.unasked[last]
+	l.unasked = slices.Delete(l.unasked, last, last+1)
 	return i
 }
 
@@ -140,7 +121,6 @@ func (l *line) endQuestion(answered bool, now ticks) {
 	l.asking--
 	if answered {
 		l.heard = now
-		l.answers++
 	}
 }
 
@@ -166,26 +146,16 @@ func (l *line) isOverdue(i *inquiry, now ticks) bool {
 }
 
 // giveUp takes out the heads that have waited long enough, the oldest first. Call it at each tick.
-// While there are few they go at once, and else in a bulk. A log that keeps up gets longer for all but a few.
+// While there are few they go at once, and else in a bulk.
 func (l *line) giveUp(now ticks, isBulk bool, most int) (overdue []*inquiry) {
-	l.answers -= l.answers / float64(turnTime)
-	l.earlyDebt = max(l.earlyDebt-1, 0)
 	if !isBulk && l.lately >= promptBurst {
 		return nil
 	}
-	keepsUp := l.keepsUp(now)
 	for _, i := range l.all {
-		if len(overdue) == most || i.hasLeft() || !l.isOverdue(i, now) {
-			continue
+		if len(overdue) < most && !i.hasLeft() && l.isOverdue(i, now) {
+			l.leave(i)
+			overdue = append(overdue, i)
 		}
-		if i.step == askLog && now-i.came < longTime && keepsUp {
-			if l.earlyDebt > (earlyBurst-1)*turnTime {
-				continue
-			}
-			l.earlyDebt += turnTime
-		}
-		l.leave(i)
-		overdue = append(overdue, i)
 	}
 	l.all = slices.DeleteFunc(l.all, (*inquiry).hasLeft)
 	for len(l.unasked) > maxLate && l.unasked[0].hasLeft() {
@@ -200,5 +170,5 @@ func (l *line) giveUp(now ticks, isBulk bool, most int) (overdue []*inquiry) {
 
 // isIdle reports whether the line can be forgotten.
 func (l *line) isIdle() bool {
-	return l.offers == 0 && l.asking == 0 && l.lately == 0 && l.earlyDebt == 0 && l.answers < 1 && len(l.credited) == 0
+	return l.offers == 0 && l.asking == 0 && l.lately == 0 && len(l.credited) == 0
 }

@@ -1,14 +1,12 @@
 package sim_test
 
 import (
-	"fmt"
 	"net/http"
 	"strconv"
 	"testing"
 	"time"
 
 	"keelstone.example/treepollen/internal/machine/clock"
-	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/rig/simlog"
 )
 
@@ -33,10 +31,8 @@ func TestALogThatStallsOnlyItsTagsHasThemShownToNoMoreCarriers(t *testing.T) {
 		if first < tags+seconds*perSecond {
 			t.Fatalf("only %v heads were offered", first)
 		}
-		var symptom error
 		if repeats := w.countedAt(relay, "treepollen_road_offers_total") - first; repeats > tags/10 {
-			symptom = fmt.Errorf("%d tags brought %v more offers", tags, repeats)
+			t.Errorf("%d tags brought %v more offers", tags, repeats)
 		}
-		knownbug.Expect(t, "K1090", symptom)
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"keelstone.example/treepollen/internal/machine/clock"
+	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/rig/frames"
 	"keelstone.example/treepollen/internal/rig/simlog"
@@ -73,7 +74,9 @@ func (delayOf unevenLog) play(t *testing.T) {
 	held := w.held(20*time.Second, fork)
 	w.Within(time.Minute, "every head has a receipt", func() bool { return receipts.Load() == seconds*perSecond })
 	t.Logf("%d heads went unproven, the log got %d requests, and the fork was held %v after the last head", unproven.Load(), requests.Load(), held)
+	var symptom error
 	if unproven.Load() > mostUnproven {
-		t.Errorf("%d heads of an honest log went to every auditor", unproven.Load())
+		symptom = fmt.Errorf("%d heads of an honest log went to every auditor", unproven.Load())
 	}
+	knownbug.Expect(t, "K1041", symptom)
 }
