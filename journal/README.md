@@ -11,7 +11,7 @@ Stricter checks found those with R, and following leads or testing fixes those w
 |---|---|---|---|---|
 | K1081 (rest) | A proven head that a cut-off home stored just before it crashed gets a later receipt, and stays at three auditors and no relay | open | expected to fail: `TestAHeadThatAHomeKeptAloneBeforeItCrashedReachesItsRelays` (home) | [K1081](bugs/k1081-heads-in-no-segment.md) |
 | K1041 | Under overload, an honest log's slow answers send its heads to every auditor as unresolved, which slows them further | open: a fix leaked tags (K1090), and was taken out | expected to fail: `TestALogThatIsSometimesSlowGetsFewHeadsPublishedAndHidesNoFork` (sim) | [a slow log](a-slow-log-got-more-work.md) |
-| K1091 | Where honest relays share URLs, far fewer than 5% of the relays can close rounds | open; no fix tried | expected to fail: `TestATwentiethOfTheRelaysClosesNoRoundWhereTheOthersShareURLs` (round) | [K1091](bugs/k1091-sites-lower-the-liars-borne.md) |
+| K1091 (rest) | Where honest relays share URLs, far fewer than 5% of the relays can open or lose parcels | partly fixed: rounds bear them, up to half of the URLs | expected to fail: `TestATwentiethOfTheRelaysHasNoOwnersKeyWhereTheOthersShareURLs` (round) | [K1091](bugs/k1091-sites-lower-the-liars-borne.md) |
 | K981 | A log that allows ten requests a minute and says `Retry-After: 1` refuses about ten for each answer | open: one fix was tried | expected to fail: `TestALogThatAllowsTenRequestsAMinuteServesMostOfThem`, with too short a pause (sim) | [under load](logs-under-load.md#open) |
 | K951 | A site that cannot call out, and has an auditor but no crowd, keeps its forks until it can | open; no fix tried | expected to fail: `TestAForkGetsOutOfASiteThatHasAnAuditor` (sim) | [K951](bugs/k951-a-site-with-an-auditor.md) |
 | K942 | A retired log has no pollen once it is listed again, if its auditors left while it was unlisted | open; no fix tried | expected to fail: `TestThePollenOfARetiredLogOutlivesAuditorsThatLeaveWhileItIsUnlisted` (sim) | [K942](bugs/k942-pollen-of-a-relisted-log.md) |

@@ -56,6 +56,10 @@ func RulesOf(d *directory.Directory) Rules {
 	case relays == directory.MinRelays && len(d.Relays()) == staying:
 		rules.Need = 1 // So small a network bears no liar anyway.
 	}
+	// A liar keeps a URL for each of its relays, so sites must not lower the need. A few large ones may still be away.
+	if all := len(d.Relays()); all >= largeNetwork {
+		rules.Need = max(rules.Need, min(all/relaysPerLiar+2, relays/2+1))
+	}
 	// Clients go only to those that stay, and the others cannot leave without a round.
 	rules.Need, rules.Lull = min(rules.Need, staying), min(rules.Lull, maxLull)
 	return rules

@@ -93,9 +93,10 @@ func TestTheRelaysOfOneSiteAreOneCrowd(t *testing.T) {
 	}
 }
 
-func TestATwentiethOfTheRelaysClosesNoRoundWhereTheOthersShareURLs(t *testing.T) {
+// mostlySites has 20 relays that are alone, and 380 in sites of ten.
+func mostlySites(t *testing.T) *directory.Directory {
 	const relays, liars, inSite = 400, 20, 10
-	d := hosttest.New(t, relays, 1).Amend(func(spec *directory.Spec) {
+	return hosttest.New(t, relays, 1).Amend(func(spec *directory.Spec) {
 		honest := 0
 		for i, node := range spec.Nodes {
 			if node.Role == directory.Relay && honest < relays-liars {
@@ -104,6 +105,11 @@ func TestATwentiethOfTheRelaysClosesNoRoundWhereTheOthersShareURLs(t *testing.T)
 			}
 		}
 	})
+}
+
+func TestATwentiethOfTheRelaysClosesNoRoundWhereTheOthersShareURLs(t *testing.T) {
+	const relays, liars = 400, 20
+	d := mostlySites(t)
 	now, lied := time.Now(), 0
 	tally := NewTally(now)
 	for _, relay := range d.Relays() {
@@ -115,9 +121,20 @@ func TestATwentiethOfTheRelaysClosesNoRoundWhereTheOthersShareURLs(t *testing.T)
 	if lied != liars {
 		t.Fatalf("%d relays are alone", lied)
 	}
-	var symptom error
 	if tally.Close(RulesOf(d), now) {
-		symptom = fmt.Errorf("%d of %d relays close a round", RulesOf(d).Need, relays)
+		t.Errorf("%d of %d relays close a round", RulesOf(d).Need, relays)
+	}
+}
+
+func TestATwentiethOfTheRelaysHasNoOwnersKeyWhereTheOthersShareURLs(t *testing.T) {
+	d := mostlySites(t)
+	var symptom error
+	for _, owner := range d.Relays() {
+		_, holders := d.CustodyHolders(owner.Name)
+		liars := slices.DeleteFunc(holders, func(name string) bool { return d.SiteRelays(name) != nil })
+		if _, key := d.CustodyQuorums(owner.Name); d.SiteRelays(owner.Name) != nil && len(liars) >= key.Useful {
+			symptom = fmt.Errorf("%v have enough shares of %s", liars, owner.Name)
+		}
 	}
 	knownbug.Expect(t, "K1091", symptom)
 }
