@@ -444,6 +444,7 @@ The [threat model](../docs/threat-model.md#what-no-design-avoids) argues that no
 | K102 | A tag in the signature of a bound head left its relay | fixed | `TestATagInTheSignatureOfABoundHeadNeverLeavesTheRelay`, `TestABoundHeadThatNeedsAReceiptGoesUpWithoutItsTag` (sim) | [k101](bugs/k101-almanac-under-faults.md) |
 | | One dead auditor, or one missed link, kept all nodes touring | fixed in simulation | `TestADeadAuditorKeepsNobodyTouringTheLiving`, `TestAFewBadLinksBetweenAuditorsStartNoTour` (feed; only the second was seen to fail without its fix) | [beat](the-beat.md) |
 | | Honest heads kept all auditors polling the Unresolved lane | fixed | `TestAnHonestLogsHeadsKeepNoAuditorPollingTheUnresolvedLane` (sim) | [beat](the-beat.md) |
+| | A relay whose clients had just come waited for a quiet one's beat, and sealed public heads meanwhile | fixed | `TestARelayWhoseClientsHaveJustComeWaitsForNoSlowBeat` (feed) | [beat](the-beat.md) |
 | | A relay told its auditors of a new directory only when a held poll ended | fixed | `TestRemovingARelayDoesNotMakeTheOthersWaitForTheHomes` (sim) | [beat](the-beat.md) |
 | K104 | Deleted or damaged pages were mended late or never | fixed | `TestAFolderThatWasDeletedWorksAgain` (blobs), `TestOneTurnOfScrubbingFindsThatAllPagesAreGone` (library), `TestAQuietHolderMendsAPageInTheRoundThatFindsItsDamage` (sim) | [k101](bugs/k101-almanac-under-faults.md) |
 | K103 | An editor that was cut off gave up all its pages | fixed | `TestAnEditorThatIsCutOffGivesUpNoPage` (sim) | [k101](bugs/k101-almanac-under-faults.md) |

@@ -79,6 +79,24 @@ In the last, tours and polls made 1,800 of 25,000 dials. Pledges made 6,200, cus
 
 In `TestANodesLoadGrowsFarSlowerThanTheNetwork`, from 50 to 400 relays, a relay goes from 18 to 24 calls a second and an auditor from 35 to 41. That was from 48 to 75.
 
+## When clients come
+
+`TestAHandInAt480NodesStaysUnderItsCeilings` rose from 0.12 syncs a mature hand-in to 0.16, over its ceiling of 0.15. The store's segments and custody's renewals were suspected, and a count by caller cleared both.
+The network had become ready seven seconds later, so the test's three seconds fell on other beats. They now held one of custody's epochs, and the load began just after a quiet relay's beat of 2 s.
+
+That showed a fault. A relay's poll was held for the beat that it had asked for while quiet. So for up to 2 s of a surge it lacked the newest heads, and sealed them. It now gives that poll up and asks again.
+
+| Syncs for 33,000 hand-ins, one run each | 3be3f6cb | Before | After |
+|---|---|---|---|
+| Custody, of which an epoch is 400 | 963 | 2,272 | 1,318 |
+| Feeds | 1,496 | 1,443 | 1,415 |
+| Pledges and cosigning | 880 | 880 | 880 |
+| Mirrors | 655 | 785 | 785 |
+| The store | 17 | 22 | 24 |
+| All, for a hand-in | 0.122 | 0.164 | 0.134 |
+
+The auditor is not told, and holds the first poll for up to 6 s more. That takes one of the relay's four calls there.
+
 ## What is left
 
 A relay's profile is flat: 36% waking, 13% frames, and about 6% each for the pollen, the mirrors and the feed. An auditor stays at three times the goal of 0.5%.

@@ -29,7 +29,7 @@ var errNoRoom = errors.New("there is no room for a page")
 // fetchNext fetches the best page that is missing, and reports false if none is left to try in this round.
 func (s *stock) fetchNext(ctx context.Context) bool {
 	share := idleShare
-	if s.load() == heartbeat.Busy {
+	if s.heartbeat.HighestLoad() == heartbeat.Busy {
 		share = busyShare
 	}
 	for len(s.missing) > 0 {

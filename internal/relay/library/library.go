@@ -119,15 +119,12 @@ func (l *Library) Run(ctx context.Context) {
 	}
 }
 
-// load is the highest of this relay's and its neighbours', who need its copies.
-func (l *Library) load() heartbeat.Load { return max(l.heartbeat.Load(), l.heartbeat.NeighboursLoad()) }
-
 // fillUntil fetches pages until the next round is due, which is between two times. It reports false if the directory has changed.
 func (s *stock) fillUntil(ctx context.Context, changed <-chan struct{}, earliest, latest time.Time) bool {
 	began := time.Now()
 	for ctx.Err() == nil {
 		now := time.Now()
-		if !now.Before(earliest) && (!now.Before(latest) || now.Sub(began) >= pauses[s.load()] || s.hasGift.Swap(false)) {
+		if !now.Before(earliest) && (!now.Before(latest) || now.Sub(began) >= pauses[s.heartbeat.HighestLoad()] || s.hasGift.Swap(false)) {
 			break
 		}
 		if !s.fetchNext(ctx) {

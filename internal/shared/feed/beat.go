@@ -31,7 +31,7 @@ func (f *Feed) beat() time.Duration {
 	if f.Heartbeat == nil {
 		return f.usualBeat()
 	}
-	switch max(f.Heartbeat.Load(), f.Heartbeat.NeighboursLoad()) {
+	switch f.Heartbeat.HighestLoad() {
 	case heartbeat.Busy:
 		return minBeat
 	case heartbeat.Active:
@@ -53,6 +53,28 @@ func (f *Feed) beatFor(auditor string) time.Duration {
 		return backup
 	}
 	return beat
+}
+
+// callPull asks again, for an answer at once, if clients come while the poll is held for a slower beat.
+// They would bring that beat's heads before the relay has them.
+func (f *Feed) callPull(ctx context.Context, name string, want Want) (Page, error) {
+	if f.Heartbeat == nil || !want.Wait || want.Beat <= minBeat || want.Beat > f.usualBeat() {
+		return call(ctx, f, name, Pull, want)
+	}
+	held, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stop := f.Heartbeat.AfterRise(func() {
+		if f.beat() < want.Beat {
+			cancel()
+		}
+	})
+	defer stop()
+	page, err := call(held, f, name, Pull, want)
+	if err == nil || held.Err() == nil || ctx.Err() != nil {
+		return page, err
+	}
+	want.Wait, want.Base, want.Have = false, 0, f.vectorFor(name, want) // The first call may or may not have arrived.
+	return call(ctx, f, name, Pull, want)
 }
 
 // hold keeps a poll waiting until it has something to bring, and for that thing's beat.

@@ -107,3 +107,19 @@ func TestABusyRelaySettlesHeadsBeforeItsQuietNeighboursBeat(t *testing.T) {
 		}
 	})
 }
+
+func TestARelayWhoseClientsHaveJustComeWaitsForNoSlowBeat(t *testing.T) {
+	simulate(t, 12, 20, func(n *testNet) {
+		n.Net.Delay = oneWay / 2
+		n.boot()
+		time.Sleep(time.Minute)
+		time.Sleep(clock.UntilBeat(maxBeat))
+		busy := n.feed(relay(0))
+		for range 200 {
+			busy.Heartbeat.NoteHandIn()
+		}
+		time.Sleep(2 * minBeat) // It has measured its load, and told its neighbours.
+		key := n.publish(auditor(7), kindHead, "head")
+		n.await("settled", 2*minBeat, n.relays[:1], func(f *Feed) bool { r, _ := f.Get(key); return r.Marks&Settled != 0 })
+	})
+}

@@ -265,7 +265,7 @@ func (f *Feed) awaitAnswer(ctx context.Context, name string, l *link) {
 func (f *Feed) pull(ctx context.Context, name string, want Want) (page Page, fresh int, err error) {
 	want.Serial, want.Version, want.Problem = f.env.Directory.Get().Serial(), f.options.Version, f.roll.ownProblem()
 	asked := time.Now()
-	if page, err = call(ctx, f, name, Pull, want); err != nil {
+	if page, err = f.callPull(ctx, name, want); err != nil {
 		return page, 0, err
 	}
 	if page.asked = asked; page.Serial > f.env.Directory.Get().Serial() {

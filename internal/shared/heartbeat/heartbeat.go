@@ -66,6 +66,7 @@ func New(env host.Env, stalled func() bool) *Heartbeat {
 		load: loadMeter{stirred: clock.NewSignal()}, due: clock.NewSignal(), heard: clock.NewSignal(),
 		holders: holders{byKey: map[Key]uint64{}, taken: ownBit}, neighbours: map[string]*neighbour{}, rounds: rounds{advanced: make(chan struct{})},
 	}
+	h.load.rise.Store(newRise())
 	Beat.Handle(env.Mux, h.serve)
 	return h
 }

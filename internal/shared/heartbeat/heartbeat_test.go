@@ -356,7 +356,7 @@ func TestANeighbourThatVouchesWithoutEndTakesBoundedMemory(t *testing.T) {
 func TestARelayLearnsThatItsNeighbourIsBusy(t *testing.T) {
 	simulate(t, 12, 0, func(n *testNet) {
 		n.serveClients(4 * busyRate)
-		if n.of(n.ring()[0]).NeighboursLoad() != Busy || n.of(n.ring()[10]).NeighboursLoad() == Busy {
+		if n.of(n.ring()[0]).HighestLoad() != Busy || n.of(n.ring()[10]).HighestLoad() == Busy {
 			t.Error("it is not the relays that it counts on which know")
 		}
 	})

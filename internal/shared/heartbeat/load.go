@@ -32,7 +32,26 @@ type loadMeter struct {
 	own     atomic.Uint32
 	// told has when a neighbour last named each load.
 	told [Busy + 1]atomic.Pointer[time.Time]
+	rise atomic.Pointer[rise]
 }
+
+// A rise is a context that ends when the highest load next goes up.
+type rise struct {
+	ctx context.Context
+	end context.CancelFunc
+}
+
+func newRise() *rise {
+	ctx, end := context.WithCancel(context.Background())
+	return &rise{ctx, end}
+}
+
+// AfterRise calls f once, when HighestLoad next goes up, unless it is stopped first.
+func (h *Heartbeat) AfterRise(f func()) (stop func() bool) {
+	return context.AfterFunc(h.load.rise.Load().ctx, f)
+}
+
+func (m *loadMeter) noteRise() { m.rise.Swap(newRise()).end() }
 
 // NoteHandIn counts a client's visit, whatever heads it brought.
 func (h *Heartbeat) NoteHandIn() {
@@ -44,19 +63,27 @@ func (h *Heartbeat) NoteHandIn() {
 // Load is this relay's own.
 func (h *Heartbeat) Load() Load { return Load(h.load.own.Load()) }
 
-// NeighboursLoad is the highest among the relays that have lately asked this one.
-func (h *Heartbeat) NeighboursLoad() Load {
-	for load := Busy; load > Quiet; load-- {
-		if at := h.load.told[load].Load(); at != nil && time.Since(*at) < loadLife {
+// HighestLoad is the highest among this relay and those that have lately asked it, which need its copies.
+func (h *Heartbeat) HighestLoad() Load { return h.load.highest() }
+
+func (m *loadMeter) highest() Load {
+	own := Load(m.own.Load())
+	for load := Busy; load > own; load-- {
+		if at := m.told[load].Load(); at != nil && time.Since(*at) < loadLife {
 			return load
 		}
 	}
-	return Quiet
+	return own
 }
 
 func (m *loadMeter) noteNeighbour(load Load) {
-	if load > Quiet {
-		m.told[min(load, Busy)].Store(new(time.Now()))
+	if load == Quiet {
+		return
+	}
+	before := m.highest()
+	m.told[min(load, Busy)].Store(new(time.Now()))
+	if min(load, Busy) > before {
+		m.noteRise()
 	}
 }
 
@@ -73,6 +100,10 @@ func (m *loadMeter) awaitBeat(ctx context.Context) bool {
 	} else if m.rate >= activeRate {
 		load = Active
 	}
+	before := m.highest()
 	m.own.Store(uint32(load))
+	if load > before {
+		m.noteRise()
+	}
 	return alive
 }
