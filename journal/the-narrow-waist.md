@@ -84,8 +84,11 @@ The slowest 1% of heads stayed 52 s at their carriers, and 20,000 a second went 
 That these explain the slow drain is inferred, and the full-size run was not repeated for this page. In it auditors also spent a third of their time on each other's unresolved heads.
 A first form of that test waited for the whole drain, with only the round's links open. It took 33 s before, and had 345 of 128,000 heads left at 25 s after. A link is judged slow only against the other open ones, so few heads moved to the pool.
 
-On starved cores a refuted fork is slower than in the grid. In `TestANetworkWorksOnWithHalfOfEachCore` the worst took 5.3 to 9.6 s before, and 8.8 to 14.6 s after, in four runs each. The cause is not traced.
+On starved cores a refuted fork is slower than in the grid. In `TestANetworkWorksOnWithHalfOfEachCore` the worst took 5.3 to 9.6 s before, and 8.8 to 14.6 s after, in four runs each.
 Wrong guess: that the entry had exposed them sooner than a busy home. Sending conflicting heads to the carrier's own auditors gave 8.8 to 11.2 s against 9.6 to 14.7, in six runs each, and was not kept.
+A trace of 20 such forks shows that the time goes before the road. Each reached an auditor within 1.1 s of its first offer, but had waited up to 8.8 s for that offer.
+In a third run the wait was for a round. With auditors' cores full, cutoffs came 2 to 8 s old, and then rounds stopped for 15 s or more, while relays released their own crowds alone.
+A relay holds its crowd for a lull from the last cutoff, which among eight relays is 4 s, so an old cutoff leaves little time for the next round. The grid was not traced, so why it suffered less is open.
 
 ## What stands in the way
 
