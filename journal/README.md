@@ -1,6 +1,6 @@
 # The journal
 
-This folder has a file for each key decision of the design, with what failed, and `bugs` has one for each bug. This page lists the bugs.
+This folder has a file for [each key decision](decisions.md) of the design, with what failed, and `bugs` has one for each bug. This page lists the bugs.
 [Where the time goes](where-the-time-goes.md) has the runs at full size, and further pages have the tests that changed with [the heartbeat](tests-changed-for-the-heartbeat.md), [the door](tests-changed-for-the-door.md), [the store](tests-changed-for-the-store.md) and [the waist](tests-changed-for-the-waist.md).
 Ids up to K67 were known of the release b7e22d2, up to K82 of d59e502, and up to K291 of a584703. Independent tests of that release and of its fixes found the later ones; [what those fixes cost](cost-of-the-fixes.md) has a page of its own. Those with N are of the redesign and its fixes. Independent tests found most others: of the core (A, C, D, E, J, O, T, V), the clients (B, L, M, F, S) and the operator's tools (I, P, Q).
 Stricter checks found those with R, and following leads or testing fixes those with G, H, U, W, X, Y and Z. A test's package is in brackets. The tests of open bugs are marked with `internal/machine/knownbug`.

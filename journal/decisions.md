@@ -17,6 +17,7 @@ Each page has a problem, the options with their numbers, and what failed. A page
 - [What the fixes since a584703 cost](cost-of-the-fixes.md)
 - [Figures from before beats, credits and the almanac](figures-of-the-first-road.md)
 - [ML-DSA-44](ml-dsa.md)
+- [A cheaper frame, and fewer wake-ups](a-cheaper-frame.md)
 
 ## The door
 
@@ -44,6 +45,7 @@ Each page has a problem, the options with their numbers, and what failed. A page
 ## Custody
 
 - [Custody: parcels on a beat](custody-beat.md)
+- [Custody: fewer calls and syncs](custody-calls.md)
 - [Two relays to open a parcel, in a network of four](custody-escrow.md)
 - [Custody: append-only files for parcels](custody-files.md)
 - [Custody: how long to gather heads for a parcel](custody-group-commit.md)
@@ -78,6 +80,7 @@ Each page has a problem, the options with their numbers, and what failed. A page
 - [A head from the backlog's disk is not verified twice](backlog-read-back.md)
 - [The road's beat does not give way to the door](the-beat-goes-first.md)
 - [Braking the road](braking-the-road.md)
+- [The narrow waist](the-narrow-waist.md)
 
 ## Overload
 
@@ -91,6 +94,7 @@ Each page has a problem, the options with their numbers, and what failed. A page
 - [A partition at the edge of capacity](partition-at-the-edge.md)
 - [Two suspicions that were no new bugs](full-pool-and-slow-drain.md)
 - [One bound for an auditor's public port](auditor-guard.md)
+- [One pool, and the floor under overload](one-pool-and-the-floor.md)
 
 ## Judging and logs
 
@@ -111,6 +115,7 @@ Each page has a problem, the options with their numbers, and what failed. A page
 - [Two rivals made two pieces of evidence](rivals-twice.md)
 - [A restart could briefly end a report of withholding](stall-at-the-limit.md)
 - [A wiped auditor dated a fork before it had come](first-seen-too-early.md)
+- [What a never-seen head costs at its home](a-never-seen-head.md)
 
 ## The witness
 
@@ -140,6 +145,9 @@ Each page has a problem, the options with their numbers, and what failed. A page
 - [Mending that costs what differs](mending-from-memory.md)
 - [Folding heads into hashes](folding.md)
 - [What a relay keeps](relay-retention.md)
+- [Copies in bulk](copies-in-bulk.md)
+- [An auditor at 10^9 heads a month](a-billion-heads.md)
+- [Logs that sign for each client](signing-afresh.md)
 
 ## The directory
 
@@ -150,6 +158,7 @@ Each page has a problem, the options with their numbers, and what failed. A page
 - [Clients follow the directory, and its keeper](keeper-hand-over.md)
 - [Large editions](large-editions.md)
 - [Zones and editions with 60 relays and 12 auditors](zones-at-size.md)
+- [Several relays behind one URL](sites.md)
 
 ## Heads and clients
 

@@ -44,3 +44,12 @@ It went by the diff, and then compared that with the authors' lists. The checker
 | `FuzzPage` (almanac), `TestARelayLearnsThatItsNeighbourIsBusy` (heartbeat), two tests of `source`, and the fixtures of `mix`, `runner` and `intake` | New names or signatures. | Same assertions. |
 
 The reading also found [K1090](bugs/k1090-stalled-tags-meet-more-carriers.md), [K1091](bugs/k1091-sites-lower-the-liars-borne.md) and [K1092](bugs/k1092-a-ticket-that-was-no-text.md).
+
+## After the reading
+
+| Test | Change |
+|---|---|
+| `TestNoHoursPoolHasMuchMoreThanItsShareOfColluders` | Gone with the pool. `TestOverManyRoundsEveryRelayCarriesAsMuch`, which was `TestOverADayEveryRelayCarriesAsMuch`, shows that carriers follow from the round's name alone. |
+| `TestAllRelaysDrawEvenlyFromTheSameCarriers`, `TestARoundsHeadsShareFewCarriersAndTheNextRoundHasOthers`, `TestARoundsCarriersServeOnlyWhileItsHeadsLeave` | They no longer expect a pool. |
+| The tests of K1090, and of K1091 for rounds | Their marks are gone. |
+| `TestALogThatIsSometimesSlowGetsFewHeadsPublishedAndHidesNoFork` | Marked as K1041, since its fix was taken out. The line's own test of that fix went with it. |

@@ -22,9 +22,9 @@ Only the grid and 16 were built.
 |---|---|
 | The same 16 for good | At 44,000 hand-ins a second each would verify 6,000 heads a second, on one core. One network in five has two liars among them, and a log then places 26% of tags. |
 | 16 that move with the wall clock | The same load. A log knows when they hold the most liars, and a relay with a wrong clock uses carriers that nobody else does. |
-| Any 16 of all relays, for each round | The most private, but every relay needs a connection to every other, and on a sparse road most heads would wait for a handshake. |
+| **Any 16 of all relays, for each round** | [Chosen in the end](#no-pool). The most private, but every relay needs a connection to every other, and on a sparse road most heads would wait for a handshake. |
 | A fixed pool of 100, and 16 of them for each round | Nothing to time, but a fifth of networks stay over 21% for good, and the same operators do all the work. |
-| **A pool of 100 that moves round the ring, and 16 of them for each round** | Chosen. Each has 1,000 heads a second at 44,000 hand-ins, and connections are as many as in the grid. |
+| A pool of 100 that moves round the ring, and 16 of them for each round | Built first, and measured below. Each has 1,000 heads a second at 44,000 hand-ins, and connections are as many as in the grid. |
 
 The round's random name picks the 16, so nobody knows them while its heads come in, and it costs no message. The gatherer's clock moves the pool.
 
@@ -89,6 +89,20 @@ Wrong guess: that the entry had exposed them sooner than a busy home. Sending co
 A trace of 20 such forks shows that the time goes before the road. Each reached an auditor within 1.1 s of its first offer, but had waited up to 8.8 s for that offer.
 In a third run the wait was for a round. With auditors' cores full, cutoffs came 2 to 8 s old, and then rounds stopped for 15 s or more, while relays released their own crowds alone.
 A relay holds its crowd for a lull from the last cutoff, which among eight relays is 4 s, so an old cutoff leaves little time for the next round. The grid was not traced, so why it suffered less is open.
+
+## No pool
+
+The pool missed the one hard limit, of 21%. So a round's carriers are now any 16 neighbours on the ring. Both ran `sites/cold` on the same 105 machines, once each: the pool at 9017fa05, and all relays at 91d83ed7.
+
+| | Pool of 100 | All relays |
+|---|---|---|
+| CPU for a hand-in, ms: the minute; its last 10 s | 5.34; 5.53 | 5.74; 5.37 |
+| Frames for a hand-in | 8.83 | 9.57 |
+| Forks: half, last | 1.42, 2.73 s | 1.53, 2.70 s |
+| Memory of the median relay; the highest, MiB | 84; 209 | 109; 219 |
+
+The difference in CPU is the opening of links, and is gone by the end of the minute. With 900 mature relays the worst fork took 3.3 s, and no relay passed 221 MiB.
+Not measured: a cold network of 900, where each relay would have 1,800 connections, and the hour for which an idle link stays open. Among 400, its keep-alives come to 2,700 frames a second by calculation.
 
 ## What stands in the way
 

@@ -1,14 +1,15 @@
-# K1000: a log can wait for the pool's worst hour
+# K1000: a log could wait for the pool's worst hour
 
-**Open.** It came with [the narrow waist](../the-narrow-waist.md).
+**Fixed.** It came with [the narrow waist](../the-narrow-waist.md), and was in no release.
 
-**Problem.** The pool of carriers is 100 of 400 relays, and moves in public. Over a day a twentieth of it colludes, but in its worst hour about 9 of the 100 do.
-A log that hands out tags only then, to clients that hand in soon, places 23.5% of them, against about 20% over the day. It places no more in a day that way, but more for each tag.
+**Problem.** A round's carriers came from a pool of 100 of the 400 relays, which moved in public. Over a day a twentieth of it colluded, but in its worst hour about 9 of the 100 did.
+A log that handed out tags only then, to clients that hand in soon, placed 23.5% of them, against about 20% over the day. The goal is 21% at most.
 
-| Option, by calculation | Why not |
+| Option | |
 |---|---|
-| A pool of 200 | Twice the connections, and still about 21.5%. |
-| A pool of all relays | Four times the connections. |
+| A pool of 200 | Twice the connections, and still about 21.5%, by calculation. |
 | A pool that stays | The unlucky networks have their worst hour for good. |
+| A pool that goes round in minutes | It stops only a log whose victims hand in late. |
+| **No pool** | Chosen. Only the round's name picks its carriers. [The price](../the-narrow-waist.md#no-pool) is connections. |
 
-**Test.** `TestNoHoursPoolHasMuchMoreThanItsShareOfColluders` (mixstudy) is expected to fail. `mixstudy -timed` gives the figure.
+**Test.** `TestOverManyRoundsEveryRelayCarriesAsMuch` (mix), and `mixstudy`'s two long tests, which now have no better hour to miss. The marked test and `mixstudy -timed` went with the pool.
