@@ -15,7 +15,7 @@ It went by the diff, and then compared that with the authors' lists. The checker
 |---|---|---|
 | `TestTheHeapFollowsTheLoad` (daemon) | A quiet heap of 80 MiB may grow to 112, where it was 88. | No rule covers it. The row states the collector's setting, which d07d8ef0 changed on purpose to save CPU, so it cannot be restored without that. The rows of small heaps stay. |
 | `TestAReplayedReceiptEndsNoOffer` (runner) | The last step allowed 5 s. It now allows 8 s for the next offer, and 1 s after that. | The old one was wrong: repeats were already 8 s apart, and at 3be3f6cb it fails if that step begins 2 s later. What it says of replays is unchanged. |
-| The two long tests of `mixstudy` | They run the pool in place of the grid. The pool jumps every other step, and any auditor that tells now sees every tag. | Same limits, rates and seeds. They now bound the day's average, where the grid's held in every hour. The worst hour is K1000. |
+| The two long tests of `mixstudy` | They run the pool in place of the grid. The pool jumps every other step, and any auditor that tells now sees every tag. | Same limits, rates and seeds. They now bound the day's average, where the grid's held in every hour. The worst hour was K1000, and the pool has gone since. |
 
 ## Gone with their mechanism
 
@@ -49,7 +49,9 @@ The reading also found [K1090](bugs/k1090-stalled-tags-meet-more-carriers.md), [
 
 | Test | Change |
 |---|---|
-| `TestNoHoursPoolHasMuchMoreThanItsShareOfColluders` | Gone with the pool. `TestOverManyRoundsEveryRelayCarriesAsMuch`, which was `TestOverADayEveryRelayCarriesAsMuch`, shows that carriers follow from the round's name alone. |
-| `TestAllRelaysDrawEvenlyFromTheSameCarriers`, `TestARoundsHeadsShareFewCarriersAndTheNextRoundHasOthers`, `TestARoundsCarriersServeOnlyWhileItsHeadsLeave` | They no longer expect a pool. |
-| The tests of K1090, and of K1091 for rounds | Their marks are gone. |
-| `TestALogThatIsSometimesSlowGetsFewHeadsPublishedAndHidesNoFork` | Marked as K1041, since its fix was taken out. The line's own test of that fix went with it. |
+| `TestNoHoursPoolHasMuchMoreThanItsShareOfColluders` | Gone with the pool. `TestOverManyRoundsEveryRelayCarriesAsMuch`, which was `TestOverADayEveryRelayCarriesAsMuch`, shows that all relays carry evenly. No clock is among a draw's inputs. |
+| `TestAllRelaysDrawEvenlyFromTheSameCarriers`, `TestARoundsHeadsShareFewCarriersAndTheNextRoundHasOthers`, `TestARoundsCarriersServeOnlyWhileItsHeadsLeave` | They no longer expect a pool. The first holds all draws within a fifth of even again, as the grid's test did, and tries a head with no round. |
+| The tests of K1090, and of K1091 for rounds | Their marks are gone. K1091's is on a new test, of custody. |
+| `TestALogThatIsSometimesSlowGetsFewHeadsPublishedAndHidesNoFork` | Marked as K1041, since its fix was taken out. The line's three tests of that fix went with it. |
+
+A third reader checked these, by reading. It also found that the first fix of K1091 left the lull too short, and let an even split stop rounds. Both are mended.

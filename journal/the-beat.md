@@ -95,7 +95,7 @@ That showed a fault. A relay's poll was held for the beat that it had asked for 
 | The store | 17 | 22 | 24 |
 | All, for a hand-in | 0.122 | 0.164 | 0.134 |
 
-The auditor is not told, and holds the first poll for up to 6 s more. That takes one of the relay's four calls there.
+The auditor is not told, and holds the first poll for up to 6 s more. That takes one of the relay's four calls there, or two if its load rises twice.
 
 ## What is left
 

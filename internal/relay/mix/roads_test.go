@@ -17,7 +17,7 @@ import (
 )
 
 func carriersOf(relays int, seed byte, lot round.Lot, try runner.Try, up func(string) bool) map[string]int {
-	const draws = 40_000
+	draws := max(40_000, 1000*relays)
 	var names []string
 	for i := range relays {
 		names = append(names, relayName(i))
@@ -31,8 +31,12 @@ func carriersOf(relays int, seed byte, lot round.Lot, try runner.Try, up func(st
 
 func wantEven(t *testing.T, carriers map[string]int, count int) {
 	t.Helper()
-	counts := slices.Collect(maps.Values(carriers))
-	if len(carriers) != count || slices.Max(counts) > 2*slices.Min(counts) || count <= runner.RoundCarriers && 5*slices.Max(counts) > 6*slices.Min(counts) {
+	counts, sum := slices.Collect(maps.Values(carriers)), 0
+	for _, n := range counts {
+		sum += n
+	}
+	isUneven := 5*slices.Max(counts)*count > 6*sum || 5*slices.Min(counts)*count < 4*sum
+	if len(carriers) != count || isUneven || count <= runner.RoundCarriers && 5*slices.Max(counts) > 6*slices.Min(counts) {
 		t.Errorf("want %d even carriers, got %v", count, carriers)
 	}
 }
@@ -41,6 +45,7 @@ func TestAllRelaysDrawEvenlyFromTheSameCarriers(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	for _, relays := range []int{3, 5, 16, 17, 100, 101, 400} {
 		lot := round.Lot(random.Uint64())
+		wantEven(t, carriersOf(relays, 1, 0, runner.Try{}, allUp), relays)
 		for try, count := range map[runner.Try]int{
 			{}: min(relays, runner.RoundCarriers), {Offers: 2}: min(relays, runner.RoundCarriers),
 			{Draws: 1}: relays, {Draws: 100}: relays, {Offers: offersInRound}: relays,

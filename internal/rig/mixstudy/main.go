@@ -34,7 +34,7 @@ func main() {
 	flag.StringVar(&o.crowds, "crowds", "rounds", "some of rounds, local")
 	flag.StringVar(&o.road, "roads", "round", "some of round, ring, fixed")
 	flag.StringVar(&o.attack, "attacks", "watch", "some of watch, sweep, flood")
-	flag.IntVar(&o.carriers, "carriers", runner.RoundCarriers, "those of them that carry a round's heads")
+	flag.IntVar(&o.carriers, "carriers", runner.RoundCarriers, "relays that carry a round's heads")
 	flag.IntVar(&o.need, "need", 0, "relays whose crowds make a round (default: as the product)")
 	flag.IntVar(&o.tellers, "tellers", 1, "auditors, of 80, that tell the log what they see")
 	flag.DurationVar(&o.stall, "stall", 3*time.Second, "how long the log keeps an auditor waiting over a tag")

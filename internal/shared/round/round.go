@@ -52,13 +52,14 @@ func RulesOf(d *directory.Directory) Rules {
 	rules := Rules{Need: 2, Lull: time.Duration(relays) * tick / 2, Step: min(max(tick/StepsPerTick, time.Millisecond), maxStep)}
 	switch {
 	case relays >= largeNetwork:
-		rules.Need, rules.Lull = relays/relaysPerLiar+2, time.Duration(min(max(relays, minLullTicks), maxLullTicks))*tick
+		rules.Need = relays/relaysPerLiar + 2
 	case relays == directory.MinRelays && len(d.Relays()) == staying:
 		rules.Need = 1 // So small a network bears no liar anyway.
 	}
-	// A liar keeps a URL for each of its relays, so sites must not lower the need. A few large ones may still be away.
+	// A liar keeps a URL for each of its relays, so sites must not lower the need. But half of the sites must be enough.
 	if all := len(d.Relays()); all >= largeNetwork {
-		rules.Need = max(rules.Need, min(all/relaysPerLiar+2, relays/2+1))
+		rules.Need = max(rules.Need, min(all/relaysPerLiar+2, staying/2))
+		rules.Lull = time.Duration(min(max(all, minLullTicks), maxLullTicks)) * tick
 	}
 	// Clients go only to those that stay, and the others cannot leave without a round.
 	rules.Need, rules.Lull = min(rules.Need, staying), min(rules.Lull, maxLull)

@@ -110,6 +110,9 @@ func mostlySites(t *testing.T) *directory.Directory {
 func TestATwentiethOfTheRelaysClosesNoRoundWhereTheOthersShareURLs(t *testing.T) {
 	const relays, liars = 400, 20
 	d := mostlySites(t)
+	if rules, sites := RulesOf(d), len(d.Holding()); rules.Need > sites/2 || rules.Lull != maxLullTicks*d.Timing().Tick {
+		t.Errorf("%d sites have %+v", sites, rules)
+	}
 	now, lied := time.Now(), 0
 	tally := NewTally(now)
 	for _, relay := range d.Relays() {
