@@ -55,3 +55,9 @@ The reading also found [K1090](bugs/k1090-stalled-tags-meet-more-carriers.md), [
 | `TestALogThatIsSometimesSlowGetsFewHeadsPublishedAndHidesNoFork` | Marked as K1041, since its fix was taken out. The line's three tests of that fix went with it. |
 
 A third reader checked these, by reading. It also found that the first fix of K1091 left the lull too short, and let an even split stop rounds. Both are mended.
+
+## A sabotage that was not always reached
+
+`TestTheCheckerNamesEachBrokenPromise/cut proofs short` failed once in CI: the checker saw no bad proof, since no answer had a proof. In about half of all starts, `tripwire`'s relays give hardly any in its seven seconds, probably for want of pollen.
+That was so before: the sabotage went unseen in 2 of 12 runs at 3be3f6cb, and in 1 of 12 now. It now runs in `old-heads`, and must bring the same violation. There the checker named over 230 bad proofs in each of 8 runs.
+Why the first proofs are late was not traced.

@@ -51,7 +51,8 @@ var sabotages = []sabotage{
 		func (b *Book) recallAll(`,
 	},
 	{
-		"cut proofs short", "a proof in an answer", "two-cores/tripwire", "internal/relay/admit.go",
+		// A new network can be without pollen for its first seconds, and until then no answer has a proof.
+		"cut proofs short", "a proof in an answer", "two-cores/old-heads", "internal/relay/admit.go",
 		"	if result.Proof != nil {\n", "	result.Proof = result.Proof[:len(result.Proof)/2]\n	if result.Proof != nil {\n",
 	},
 }
