@@ -1,7 +1,6 @@
 package judge
 
 import (
-	"context"
 	"slices"
 	"time"
 
@@ -14,9 +13,6 @@ import (
 // coverPolls is how many polls of a tagging log may go uncovered. It can show each auditor
 // another head, so they publish only enough to cover each other's.
 const coverPolls = 5
-
-// unknownTurn is too long to wait for.
-const unknownTurn = time.Hour
 
 const maxUnplacedPolls = 256
 
@@ -47,18 +43,7 @@ func (j *Judge) Served(log head.LogID) (size int64, every time.Duration) {
 	if size > 0 && m != nil && m.Interval() <= every && !j.OverBudget(log) { // Else it has heard of no poll yet, the turns are uneven, or few polls are published.
 		return size, every * time.Duration(promptStride(d)) / time.Duration(max(len(d.Auditors()), 1))
 	}
-	return size, unknownTurn
-}
-
-// IsUnserved reports whether h is larger than all that its log has served to auditors, and than what it serves now.
-// No poll is then about to reach h. It waits at most for one request.
-func (j *Judge) IsUnserved(ctx context.Context, h head.Head) bool {
-	isAbove := func() bool {
-		served, every := j.Served(h.LogID())
-		return every != unknownTurn && h.Size() > served
-	}
-	m := j.Mirrors.Of(h.LogID())
-	return m != nil && isAbove() && m.FallsShortOf(ctx, h.Size()) && isAbove()
+	return size, time.Hour
 }
 
 // placedPolls returns the heads of earlier polls that have come onto the branch since, and keeps h if it may yet.

@@ -72,7 +72,6 @@ func (q *inquiries) advance(l *line, i *inquiry, to step) {
 	l.advance(i, to)
 	if to == awaitPoll {
 		q.start(func(ctx context.Context) { q.awaitPoll(ctx, l, i) })
-		q.start(func(ctx context.Context) { q.endIfUnserved(ctx, i) })
 	}
 	if first := l.nextToAsk(q.now); first != nil {
 		q.start(func(ctx context.Context) {
@@ -185,18 +184,6 @@ func (q *inquiries) awaitPoll(ctx context.Context, l *line, i *inquiry) {
 		case <-ctx.Done():
 			return
 		}
-	}
-}
-
-// endIfUnserved spares a head the wait for a poll that would not reach it. The next tick gives it up.
-func (q *inquiries) endIfUnserved(ctx context.Context, i *inquiry) {
-	if !q.judge.IsUnserved(ctx, i.head) {
-		return
-	}
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	if i.step == awaitPoll {
-		i.step = conclude
 	}
 }
 

@@ -64,8 +64,6 @@ type Mirror struct {
 	strangers chan head.Tree
 	// intake counts the hashes that the log's growth makes this node store.
 	intake *rate.Limiter
-	// extraPolls counts those of FallsShortOf.
-	extraPolls *rate.Limiter
 
 	view atomic.Pointer[view]
 

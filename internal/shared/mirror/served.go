@@ -9,12 +9,8 @@ import (
 	"keelstone.example/treepollen/internal/shared/source"
 )
 
-const (
-	// keptAnswers outlasts the wait for another auditor's hashes.
-	keptAnswers = 4 * spreadPolls
-	// FallsShortOf asks a log at most extraPollRate times a second.
-	extraPollRate, extraPollBurst = 1, 4
-)
+// keptAnswers outlasts the wait for another auditor's hashes.
+const keptAnswers = 4 * spreadPolls
 
 // served is what the log has shown to this auditor's own polls. The tip may be ahead of it.
 type served struct {
@@ -79,24 +75,6 @@ func (m *Mirror) IsAnswered() bool {
 	return len(m.served.answers) > 0 && time.Since(m.served.last) < m.Patience()
 }
 
-// FallsShortOf asks the log for its head at once, and reports whether that is smaller than size.
-// It reports false without asking if the log fails, limits its rate, or has been asked too often. A stale answer says nothing either.
-func (m *Mirror) FallsShortOf(ctx context.Context, size int64) bool {
-	log, err := m.askable()
-	if err != nil || !m.IsAnswered() || m.source(log).IsLimited() || !m.extraPolls.Allow() {
-		return false
-	}
-	latest, err := m.AskLatest(ctx)
-	if err != nil {
-		return false
-	}
-	m.Expect(latest.Size()) // Where front ends answer in turn, this request may have taken a poll's fresh answer.
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	isStale := latest.Size() < max(m.served.largest, m.served.elsewhere)
-	return !isStale && latest.Size() < size
-}
-
 // StandsStill reports whether the log answers polls, and has shown no growth to those of several intervals.
 // It is false while a pledge may lie above the tip.
 func (m *Mirror) StandsStill() bool {
@@ -134,7 +112,7 @@ func (m *Mirror) Waiting() time.Duration {
 	return 0
 }
 
-// Expect says that the log has served a size, though not to this auditor's polls.
+// Expect says that the log has served a size to another auditor.
 func (m *Mirror) Expect(size int64) {
 	m.mu.Lock()
 	defer m.mu.Unlock()

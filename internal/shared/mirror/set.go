@@ -165,7 +165,6 @@ func (s *Set) open(log *head.Log) *Mirror {
 	m.grew = s.crew.newChore(m.announce)
 	if s.options.Auditor {
 		m.polled, m.strangers = make(chan head.Head, waitingHeads), make(chan head.Tree, 1)
-		m.extraPolls = rate.NewLimiter(extraPollRate, extraPollBurst)
 		m.polling, m.unfilled = s.crew.newChore((&poller{Mirror: m}).run), s.crew.newChore(m.fillGaps)
 		m.unmet, m.unlinked = s.crew.newChore(m.meetStranger), s.crew.newChore((&linker{Mirror: m, epoch: -1}).run)
 	}
