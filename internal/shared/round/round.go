@@ -57,7 +57,7 @@ func RulesOf(d *directory.Directory) Rules {
 		rules.Need = 1 // So small a network bears no liar anyway.
 	}
 	// A liar keeps a URL for each of its relays, so sites must not lower the need. But half of the sites must be enough.
-	if all := len(d.Relays()); all >= largeNetwork {
+	if all := len(d.Relays()) + len(d.Leavers(directory.Relay)); all >= largeNetwork {
 		rules.Need = max(rules.Need, min(all/relaysPerLiar+2, staying/2))
 		rules.Lull = time.Duration(min(max(all, minLullTicks), maxLullTicks)) * tick
 	}

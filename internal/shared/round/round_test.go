@@ -28,12 +28,15 @@ func TestARoundNeedsMoreCrowdsThanThereMayBeLiars(t *testing.T) {
 func TestLiarsCloseNoRoundWhileRelaysLeave(t *testing.T) {
 	for _, c := range []struct{ relays, liars, leavers int }{{40, 2, 2}, {40, 2, 1}, {7, 1, 4}, {400, 20, 200}, {400, 20, 390}} {
 		network := hosttest.New(t, c.relays, 1)
-		all := network.Directory().Relays()
+		all, lull := network.Directory().Relays(), RulesOf(network.Directory()).Lull
 		d := network.Amend(func(spec *directory.Spec) {
 			for i, node := range spec.Nodes {
 				spec.Nodes[i].Leaving = slices.ContainsFunc(all[:c.leavers], func(n directory.Node) bool { return n.Name == node.Name })
 			}
 		})
+		if got := RulesOf(d).Lull; got != lull {
+			t.Errorf("%+v: the lull is %v, and was %v", c, got, lull)
+		}
 		var g *Gatherer
 		network.Start("auditor-0", func(env host.Env) func(context.Context) { g = NewGatherer(env); return nil })
 		closes := func(relays []directory.Node) bool {
