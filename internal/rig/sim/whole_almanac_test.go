@@ -152,16 +152,19 @@ func TestLateHeadsGoIntoSupplementsUntilAPageHasDoubledAndAnswersGoOn(t *testing
 
 func TestARestartedRelayAnswersFromItsPagesWithNoAuditorInReach(t *testing.T) {
 	simulate(t, func(t *testing.T) {
-		w, _, heads := pagedWorld(t, 8, simlog.Tiles)
+		var restarted atomic.Bool
+		w, _, heads := pagedWorld(t, 8, simlog.Tiles, func(w *world) {
+			w.Net.Tap = func(from, _, method string, _ []byte) {
+				if restarted.Load() && from == w.relays[0] && method == string(almanac.Get) {
+					t.Error("it fetches a page again")
+				}
+			}
+		})
 		w.untilAllHaveThePage(heads[0])
 		for _, name := range w.auditors {
 			w.Crash(name)
 		}
-		w.Net.Tap = func(from, _, method string, _ []byte) {
-			if from == w.relays[0] && method == string(almanac.Get) {
-				t.Error("it fetches a page again")
-			}
-		}
+		restarted.Store(true)
 		w.Boot(w.relays[0])
 		w.Within(10*time.Second, "the heads end at the door", func() bool {
 			return !slices.ContainsFunc(heads, func(h head.Head) bool { return !w.isAnsweredFromAPage(w.relays[0], h) }) &&
