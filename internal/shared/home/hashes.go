@@ -170,7 +170,12 @@ func (k *Holder) tendHashes(ctx context.Context) {
 			trading.Go(func() { k.trade(term, l, name, p) })
 		}
 		for began := time.Now(); k.layout().roster == l.roster && ctx.Err() == nil; k.handover.moved.Wait(ctx, probePause/4) {
+			var wasStuck bool
+			k.handover.with(func() { wasStuck = k.handover.problem != "" })
 			if k.hasHashes(l, last.Roster == 0, time.Since(began)) {
+				if wasStuck {
+					k.compareAgain(ctx, l)
+				}
 				k.stayMarked(ctx, l.roster)
 				break
 			}
@@ -178,6 +183,34 @@ func (k *Holder) tendHashes(ctx context.Context) {
 		k.handover.restored.Store(0)
 		end()
 		trading.Wait()
+	}
+}
+
+// compareAgain takes the records of the homes that have given their hashes. An empty disk that had to wait
+// for one of them has passed it by in the store, and may lack a head that had yet to reach its relays.
+func (k *Holder) compareAgain(ctx context.Context, l *layout) {
+	var givers []string
+	k.handover.with(func() {
+		for name, p := range k.handover.partners {
+			if p.progress == gaveAll && l.isAuditor(name) && l.fellows[name] {
+				givers = append(givers, name)
+			}
+		}
+	})
+	began, doubts := time.Now(), map[string]uint64{}
+	for _, name := range givers {
+		k.peers.with(name, func(a *acquaintance) {
+			k.peers.doubts++
+			doubts[name] = k.peers.doubts
+			a.called.Raise()
+		})
+	}
+	isOwed := func(name string) (owed bool) {
+		k.peers.with(name, func(a *acquaintance) { owed = a.settledDoubts < doubts[name] })
+		return owed && min(k.DownFor(name), time.Since(began)) < lostAfter
+	}
+	for slices.ContainsFunc(givers, isOwed) && k.layout().roster == l.roster && ctx.Err() == nil {
+		clock.Sleep(ctx, firstPause)
 	}
 }
 

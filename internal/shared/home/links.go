@@ -312,6 +312,9 @@ func (n *link) visit(ctx context.Context) error {
 		return nil
 	}
 	whole, err := n.pullFrom(ctx, n.name)
+	if err == nil {
+		n.peers.with(n.name, func(a *acquaintance) { a.settledDoubts = now.doubts })
+	}
 	if !n.isSure() {
 		n.review()
 	}

@@ -53,6 +53,8 @@ type acquaintance struct {
 	answered     time.Time
 	// levelAt is when this node last had no cause to compare with it.
 	levelAt time.Time
+	// settledDoubts counts the doubts that came before the last comparison with it.
+	settledDoubts uint64
 	// greeted is the state in its last greeting. called wakes its link, and offered does so for the records that it hands back.
 	greeted         uint64
 	called, offered clock.Signal
