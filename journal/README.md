@@ -58,8 +58,8 @@ Stricter checks found those with R, and following leads or testing fixes those w
 | K219 | CI met its 25 minutes only with warm caches | open | none: a figure of speed | [ci-time](ci-time.md) |
 | K216 | A client that names its own relays, all in a lost zone, gets no acknowledgement. If all that answer have an old directory, a head under a new key is refused | open | expected to fail, for a part: `TestAHeadUnderANewKeyOpensThoughAllRelaysHaveAnOldDirectory` (client) | [sites](sites.md#a-lost-zone), [threat-model](../docs/threat-model.md#limits-of-exposure) |
 | K215 | The median acknowledgement takes 114 ms, against about 16 at d59e502, and a core takes 5,400 new heads a second against 8,200 | open | none: a figure of speed | [performance](../docs/performance.md) |
-| K214 | The goals for cost are missed: a cold hand-in takes over 3 ms for 1.5, a mature one over 0.5 ms for 0.3, and a core serves about 7,000 a second for 10,000 | open | none: a figure of speed | [performance](../docs/performance.md) |
-| K213 | Goals at full size are missed: the peak costs 0.58 ms a hand-in for 0.3, its tenth relay takes no new heads, and with a zone lost 95.5% are acknowledged in 2 s | open | none: a figure of speed | [where the time goes](where-the-time-goes.md) |
+| K214 | The goals for cost are missed: a cold hand-in takes 2.7 ms for 1.5, a mature one 0.4 ms for 0.3, and a core serves about 7,000 a second for 10,000 | open | none: a figure of speed | [performance](../docs/performance.md) |
+| K213 | Goals at full size are missed: the peak costs 0.47 ms a hand-in for 0.3, a cold hand-in 5.7 for 2.5, and with a zone lost 97.6% are acknowledged in 2 s | open | none: a figure of speed | [where the time goes](where-the-time-goes.md) |
 | K212 | A quorum of auditors that cosigns a hidden branch makes a client let go of its forked head | open | expected to fail: `TestAQuorumThatCosignsAHiddenBranchCannotTakeAVictimsHead` (client) | [k212](bugs/k212-quorum-on-a-hidden-branch.md) |
 | K211 | Public ports have no defence against floods from many addresses. Lying holders can turn their almanac pages off | open | expected to fail, for the first: `TestIdleConnectionsFromManyAddressesCloseNoSlowClientsUpload` (intake) | [threat-model](../docs/threat-model.md#limits-of-operation) |
 | K210 | Behind an outgoing proxy, the guard on a log's redirects does not stop DNS rebinding. `logs import` asks whatever addresses a list has | open | expected to fail, for the first: `TestARedirectsNameThatChangesItsAddressLeadsNoProxyInside` (source) | [threat-model](../docs/threat-model.md#limits-of-operation) |
@@ -85,7 +85,7 @@ Stricter checks found those with R, and following leads or testing fixes those w
 | K183 | With all nodes on one core, receipts nearly stop after a partition heals, and take most of a minute to recover | open | none: it shows only on real, full cores | [mending-from-memory](mending-from-memory.md), [floor](one-pool-and-the-floor.md#what-keeps-the-marks) |
 | K182 | One liar that floods auditors can take half their time. Over 6,400 heads a second that one log does not answer for slow all logs | open | expected to fail, for the first: `TestOneOfFourRelaysTakesLittleOverAQuarterOfAFullRoad` (runner) | [K182](bugs/k182-one-relay-takes-half.md) |
 | K181 (rest) | A relay far past its capacity closes TLS connections unread, also those that bring a fork | open | expected to fail: `TestARelayWithTLSReadsAForkBeforeItHangsUp` (intake) | [retry](retry-must-not-multiply.md) |
-| K178 | At full size the network collapsed, and did not recover within the run: at a cold peak of 110,000 a second, with 1,000 nodes, and in a partition on slow machines. Not run since K250 to K253 were fixed | open | none: the `full-*` scenarios need many machines | [full-scale](full-scale.md) |
+| K178 (rest) | At full size a heal fills all machines for ten seconds, and forks take up to 23 s. A cold network is late for 40 s after its peak | partly fixed: both recover by themselves, and 1,000 nodes pass | none: the scenarios need many machines | [where the time goes](where-the-time-goes.md), [full-scale](full-scale.md) |
 | K175 | `sign` assumes that all nodes are up and ready. An unsafe edition from a backup still spreads from a node that is as far behind | partly fixed: other nodes refuse the file; a peer cannot tell the rest from a forced push | `TestAnEditionFromAnOldBackupIsNotTakenFromANodesFolder` (daemon); expected to fail: `TestAnEditionFromAnOldBackupIsNotTakenFromAPeer` (nodedir) | [k175](bugs/k175-unsafe-edition-from-a-file.md) |
 | K173 | A node on a backup says ready without what only silent nodes have, if all that answer are old too | open: its file shows that it looks like a power cut with one dead node | expected to fail: `TestABackupIsNotReadyWithoutAHeadThatOnlyASilentAuditorHas` (sim) | [K173](bugs/k173-backup-passes-for-whole.md) |
 | K163 | Slow first start beside a liar | its one known cause is fixed (K249); the 330 starts were not repeated | `TestACustodianThatIsCutOffFromALiveOwnerWaitsForNoHeir` (custody) | [k249](bugs/k249-heirs-of-a-live-owner.md) |

@@ -85,3 +85,8 @@ But only the caller knows which tiles it has whole, so each restart would copy t
 
 Of a cold auditor's CPU, requests are about 16%, of which the kernel has under a third. Hashing tiles is 8%, the spool 4%, paths 3% and signatures 9%.
 Hashing sixteen nodes at once would save most of the 8%, but takes assembly of our own.
+
+## Taken out again
+
+The request for a checkpoint at a head above all polls (5fb141c8) was reverted. With it, `TestHeadsAboveAStaleCheckpointGetTheirVerdicts` missed its 5 s in 13 of 32 runs, against none of 32 before it and none of 60 after the revert. Why was not traced.
+So forks ahead of their log take a quarter of a second longer than others again.

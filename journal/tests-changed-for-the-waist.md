@@ -61,3 +61,12 @@ A third reader checked these, by reading. It also found that the first fix of K1
 `TestTheCheckerNamesEachBrokenPromise/cut proofs short` failed once in CI: the checker saw no bad proof, since no answer had a proof. In about half of all starts, `tripwire`'s relays give hardly any in its seven seconds, probably for want of pollen.
 That was so before: the sabotage went unseen in 2 of 12 runs at 3be3f6cb, and in 1 of 12 now. It now runs in `old-heads`, and must bring the same violation. There the checker named over 230 bad proofs in each of 8 runs.
 Why the first proofs are late was not traced.
+
+## What a second run of CI found
+
+| Test | Cause | Change |
+|---|---|---|
+| `TestHeadsAboveAStaleCheckpointGetTheirVerdicts` | [An early request to the log](a-never-seen-head.md#taken-out-again) | None. That was reverted, with its own tests in `ahead_of_log_test.go` and `served_test.go`. |
+| `TestEmptyDisksDoNotRestoreEachOther`, in a fifth of its runs | A new disk said ready up to a second before it had a returned home's records. Relays' copies had probably hidden that. | None. It now takes them first, and 240 runs pass. |
+| `TestARestartedRelayAnswersFromItsPagesWithNoAuditorInReach` | The test set its tap while nodes made calls. | The tap is set before they start, and counts from the same moment. |
+| `TestLiarsCloseNoRoundWhileRelaysLeave` | A reader found that the second fix of K1091 shortened the lull while relays leave. | It also checks the lull. |

@@ -1011,6 +1011,133 @@ A hand-in at its relay takes 157ms: look_up 0%, check_wait 4%, check 0%, custody
 
 The questions for 105 machines: how many frames and cores do the new road, segments and custody save at full size? Do sixteen carriers of one core hold at a cold 44,000 a second? And does a cold network come back by itself after two minutes at 110,000?
 
+The product is 936d2c33, with a pool of 100 carriers, and a custody beat of 500 ms that was taken out again. A signature check took 70 µs, where it had taken 51. Each is one run.
+
+- `cold` cost 5.13 ms and 7.5 frames a hand-in, and its last fork took 2.65 s. Only 99.1% were acknowledged in 1 s, which ended that beat.
+- `cold-peak` held 44,000 a second, with forks in 2.9 s and 2.7 ms a hand-in. At 110,000, receipts fell from 92,000 a second to 35,000, and stayed under 61,000 for 90 s after the load had dropped. Nine of 278 forks were not out at the end.
+  [The carriers](the-narrow-waist.md#the-waist-under-overload) and [unresolved heads](a-slow-log-got-more-work.md) have what was found.
+
 ## The road's new code, at every load
 
 The questions for the same machines: what does it cost to draw a round's carriers from all relays, which no log can time? Do the fixes cure the cold peak's slow drain, the cut-off zone, and the tenth relay of the mature peak? Why do clients go unserved when a zone is lost?
+
+The first three rows are of 91d83ed7, and the others of 6b886514. Hosts took 10 to 14% of the median machine, and about half of the worst. Each row is one run.
+
+| Run | In 2 s | Forks: half, last | CPU for a hand-in | The checker |
+|---|---|---|---|---|
+| `cold`, 11,000 a second | 99.999%; 99.6% in 1 s | 1.53, 2.70 s | **5.74 ms**, 9.6 frames (goals 2.5 and 6) | passes |
+| `thousand`, 25,000 | 99.999% | 1.47, 3.29 s | 1.80 ms. Relays up to the 90% took 2.7% of a core against 2.9 among 480, and auditors 13.8 against 10.7. | passes |
+| `partition` | 85 to 90% meanwhile; **16% in the ten seconds after the heal** | **8 over 10 s after the heal, the last 23 s** | 6.3 ms | The promises and roll calls hold. **It fails** those forks, and 0.31% that were never acknowledged. |
+| `mature`, 11,000 | all; 99.999% in 1 s | 1.51, 2.46 s | **2.19 ms** (goal 1) | passes |
+| `peak`, 110,000 for ten minutes | 99.990%; worst minute 99.93% | 1.21, 3.28 s | **0.47 ms** (goal 0.3) | passes |
+| `peak-faults`, the busiest relay and two auditors dead | 99.97% or more | last 2.8 s | 0.52 ms, over the whole run | |
+| and a zone lost | **97.6%** | last 2.5 s | | The promises and roll calls hold. It fails the share in time. |
+| `cold-peak` at 44,000 | 98.6 to 99.7% | last **7.1 s** | 2.7 ms | |
+| at 110,000 for two minutes | **29 to 87%** | last 122 s | | The promises hold. **It fails** 39 roll calls, and 20% that were never acknowledged. |
+
+1. **The peak passes the checker.** Its tenth relay no longer stands out. The last hand-ins and the last fork were on machines that lost 30 to 58% of their time. Relays took 43 cores and auditors 8, and about 20 of those do not depend on the load.
+2. **With a zone lost, the unserved clients are those whose four relays are all dead.** Of 173,000 that got no acknowledgement, 154,000 found every port closed. The rig's clients know four relays, drawn by popularity, and the dead had 43% of that.
+3. **A cold network now works on at its capacity.** Receipts stayed between 89,000 and 103,000 a second, every fork got out, and 99.5% were in time again 40 s after the load fell, where the goal is 10.
+   Timely acknowledgements fell to 32,000 a second, though. The machines were 90% busy, the rig ran up to 6 s late, and the road sent 250,000 frames a second, since heads without credit leave their round's carriers.
+4. **A heal is still a storm.** The cut-off zone held 37,000 heads and 220,000 spare ones, a fifth of the former number, and the forks of those two minutes came out three times sooner. But all machines were again full for ten seconds.
+   In the first run's profiles about a fifth of that was TLS handshakes. Tours and dials that the rig's gates had held may explain them; that was not traced.
+5. **What stands before a cold 2.5 ms.** Frames fell by over a third and CPU by a tenth, on machines that were a quarter slower. In the second run's profiles a third of a quiet relay verified new pages, which is 8 of 56 cores.
+   Auditors took 22 cores: a sixth for tiles, an eighth for each other's records, and a twelfth for the observer. No other item is large.
+
+### The peak, with the waist
+
+```
+                       half    90%   last           limit
+  exposure of a fork  1.21s  2.02s  3.28s  518ms to 551ms
+     acknowledgement   86ms  115ms  6.16s           162ms
+The slowest 1% of acknowledgements took over 440ms. 0 of 66004721 hand-ins got none.
+The limits: half a round of 65.7ms, or all of it, and 6 round trips of 80.9ms; 2 round trips.
+
+  from a fork's hand-in until  forks   half    90%   last
+           its relay answered    199  256ms  353ms  2.31s
+    held by the first auditor    199  787ms  1.42s  2.88s
+              by half of them    199  920ms  1.51s  2.95s
+                       by 90%    199     1s  1.63s  3.03s
+                  by the last    199  1.08s  1.77s  3.08s
+  proven by the first auditor    149  922ms  1.46s  3.04s
+              by half of them    149  1.03s  1.57s  3.13s
+                       by 90%    149  1.12s  1.66s  3.21s
+                  by the last    149  1.28s  2.02s  3.28s
+
+  offers that liars swallowed  forks  held by the first auditor: half    90%   last
+                            0    186                            771ms  1.21s  2.88s
+                            1     12                            1.85s  2.05s   2.2s
+                            2      1                            1.81s  1.81s  1.81s
+
+        phase  a second    mean  typical     90%  slowest 1%  nodes' means: half     90%    last          at
+      hand_in    106296    10ms   4.25ms   9.4ms       121ms              5.59ms  10.1ms   244ms    relay-30
+      look_up    105629  7.98ms   4.23ms  9.19ms       103ms              5.25ms     9ms   144ms    relay-30
+   check_wait      1558  64.4ms   4.05ms   135ms       1.11s              23.5µs  80.6µs   211ms    relay-10
+        check      1558   313µs    276µs   477µs      1.35ms               120µs   239µs  2.94ms    relay-62
+      custody       117   232ms    172ms   452ms       1.39s              94.6ms   136ms   827ms    relay-11
+       copies       121   669ms    384ms   1.58s       4.39s               106ms   155ms   1.22s    relay-11
+        offer       550   306ms    276ms   469ms       691ms               317ms   505ms   1.73s    relay-11
+        round       856   305ms    280ms   477ms       688ms               315ms   499ms   1.16s    relay-11
+         trip       536   509ms    465ms   820ms       1.53s               621ms   689ms      2s    relay-11
+   hop_source       223   109ms    609µs   422ms       873ms               221ms   271ms   700ms    relay-81
+  hop_carrier       820  69.4ms   48.8ms  93.7ms       435ms              45.2ms  53.7ms   149ms    relay-10
+    hop_entry       703  14.7ms   12.4ms    15ms      98.3ms              26.4ms  40.1ms  49.4ms  auditor-14
+     hop_home      1481   224ms    199ms   426ms       495ms               208ms   228ms   274ms  auditor-11
+          log      1779    11ms   5.64ms  23.9ms      86.2ms              10.4ms  14.8ms    19ms  auditor-21
+        store       572  91.5ms   87.7ms   119ms       164ms              91.2ms    98ms   102ms  auditor-75
+     evidence       162   605ms    609ms   986ms       1.47s               600ms   671ms   1.18s    relay-30
+         send     43003  51.3µs   18.3µs  48.9µs       462µs              40.1µs  72.1µs  1.21ms    relay-30
+         sync      3925  2.39ms    636µs  4.27ms      27.6ms              1.79ms  4.66ms  67.5ms    relay-30
+Heads that ended at the door: 99.8%
+
+  % of their cores' time  nodes  computing  kernel  run queue  idle  in writes to peers  in syncs
+    relays up to the 90%    342        4.9     2.0        9.4  83.7                 0.3       1.6
+              the others     38       12.9     6.6       11.7  68.8                 0.3       1.3
+                 relay-1      1       23.9    12.2       26.1  37.9                 0.0       0.1
+  auditors up to the 90%     72        6.9     3.0        4.2  85.9                 0.9       2.9
+              the others      8        9.9     5.6       10.3  74.2                 2.0       5.8
+              auditor-46      1       13.0     6.7        9.5  70.8                 3.7       3.7
+  (The run queue adds up a node's threads. The last two columns overlap the others.)
+A hand-in at its relay takes 10ms: look_up 79%, check_wait 9%, check 0%, custody 3%, copies 8%, the rest 1%
+A head until its first offer takes 306ms: round 100%, the backlog and the beat 0%
+From there to its receipt takes 509ms: hop_source 21%, hop_carrier 14%, hop_entry 3%, hop_home 44%, the wires, repeats and the way back 18%
+
+              105 machines  half  90%  last      at
+               not idle, %    42   59    84  host90
+  stolen by their hosts, %    12   26    51  host90
+  µs for a signature check    65   78    95  host49
+```
+
+### The cold peak
+
+```
+  until  offered/s  in 1 s %  in 2 s %  worst fork  requests/s  at the door  offers/s  receipts/s  backlog   spare  round   trip  frames/s
+    10s      43881     96.23     98.64       3.46s       42606        49.8%    101681       74171   120431     710  534ms  1.25s    283806
+    20s      44039     97.84     99.45       3.21s       43668        54.9%    102878       86075    69174     458  491ms  1.22s    282584
+    30s      44081     98.33     99.61       7.13s       43414        58.0%     94644       73547    79858      48  471ms  1.05s    253146
+    40s      44049     98.68     99.74       5.13s       43372        60.8%     86237       72478    54269    1755  425ms  929ms    237800
+    50s     110098     67.74     87.06       11.4s      103335        63.7%    151433       95275   464172    9433  593ms  1.96s    391128
+   1m0s     109965     29.97     55.12       27.5s       93366        65.3%    129767      101834   712680   11912  692ms  3.65s    452729
+  1m10s     109990     26.28     48.65       55.2s      104132        64.9%    121386       93007  1067365   98874  620ms  4.23s    470734
+  1m20s     110049     23.18     47.27        2m2s      122372        63.0%    126735       95360  1407099  182309  637ms  4.35s    469229
+  1m30s     109994     20.39     42.26       29.5s      149719        60.7%    131014       97801  1615442  303458  576ms  4.58s    471047
+  1m40s     109864     17.59     36.70       12.7s      164845        56.3%    129861       98562  1709913  536717  595ms   4.8s    480250
+  1m50s     110119     14.42     30.37       11.5s      169800        52.3%    119722       94811  1687316  729991  709ms  5.46s    475269
+   2m0s     109896     15.75     32.73       9.66s      197721        51.1%    118276       88606  1749936  870485  791ms   5.7s    457231
+  2m10s     110108     17.46     34.56       57.7s      222884        50.8%    130128      103038  1693956  876568  693ms  5.74s    469063
+  2m20s     110044     18.08     35.09       42.3s      242140        62.1%    128711      101579  1671638  869372  704ms  5.41s    463462
+  2m30s     109980     18.01     34.17       38.6s      248761        73.4%    132958      102594  1623438  865226  619ms   5.2s    463101
+  2m40s     109697     14.43     29.08       9.03s      206795        74.8%    120971       94357  1537630  866783  635ms  5.24s    432533
+  2m50s      11173     41.92     67.16       6.91s      145119        63.7%    105292       88749  1388895  869657  778ms  5.43s    467972
+   3m0s      11028     70.63     90.06       11.4s       57917        51.8%    129901      108117   878751  872256  704ms  4.21s    460926
+  3m10s      11036     93.65     98.46        5.4s       13961         7.5%    128841      113100   156861  971968  574ms  2.54s    403204
+  3m20s      10994     97.63     99.55       5.31s       11521         6.4%    119118       92515    49935  648153  625ms  1.59s    360192
+  3m30s      10953     98.24     99.51       4.32s       11461       -14.1%    122018       98750    18913  267392  688ms  1.42s    352176
+  3m40s      11035     98.65     99.77       3.58s       11492       -30.5%     92794       77953    17440  159295  658ms  1.42s    294744
+  3m50s      11003     97.55     98.91       2.48s       11414       -14.8%     85733       70311    13706   77303  620ms  1.17s    276466
+   4m0s      11041     98.62     99.59       1.92s       11792        -0.5%     62923       58918    13072   25026  610ms  898ms    174337
+  4m10s      10964     99.24     99.95       1.55s       11713        12.8%     48743       46816    12749   20138  557ms  708ms    121074
+  4m20s      10986     98.85     99.97       1.76s       11842        24.5%     41771       42264    11428    9724  599ms  667ms    105028
+  4m30s      10992     99.77    100.00        1.6s       11092        32.5%     36941       34743    12082   19278  598ms  700ms    103659
+  4m40s      11030     99.39     99.90       2.62s       11010        49.1%     29011       27686    12899    6624  610ms  727ms     98742
+```
