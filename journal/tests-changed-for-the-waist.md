@@ -66,7 +66,7 @@ Why the first proofs are late was not traced.
 
 | Test | Cause | Change |
 |---|---|---|
-| `TestHeadsAboveAStaleCheckpointGetTheirVerdicts` | [An early request to the log](a-never-seen-head.md#taken-out-again) | None. That was reverted, with its own tests in `ahead_of_log_test.go` and `served_test.go`. |
+| `TestHeadsAboveAStaleCheckpointGetTheirVerdicts` | [An early request to the log](a-never-seen-head.md#taken-out-again) | None. That was reverted, with `TestAForkAheadOfItsLogWaitsForNoPoll` and the test in `served_test.go`. |
 | `TestEmptyDisksDoNotRestoreEachOther`, in a fifth of its runs | A new disk said ready up to a second before it had a returned home's records. Relays' copies had probably hidden that. | None. It now takes them first, and 240 runs pass. |
 | `TestARestartedRelayAnswersFromItsPagesWithNoAuditorInReach` | The test set its tap while nodes made calls. | The tap is set before they start, and counts from the same moment. |
 | `TestLiarsCloseNoRoundWhileRelaysLeave` | A reader found that the second fix of K1091 shortened the lull while relays leave. | It also checks the lull. |
